@@ -14,10 +14,6 @@ type BlockCheck struct {
 	Err error
 	// OmitsEvidence says that the block, though valid, breaks this node's inclusion rule.
 	OmitsEvidence bool
-	// OmitsTransfers says the same of the rule for transfers.
-	OmitsTransfers bool
-	// IsLarge says that the block uses over an eighth of the limit on bytes or on signatures.
-	IsLarge bool
 	// OpenDeadline is the earliest deadline of the block's actions that execution finds not yet reached, or 0.
 	OpenDeadline types.Time
 }
@@ -34,8 +30,6 @@ type candidate struct {
 	certificate  *types.SignedStatement
 	requestAt    time.Duration
 	requestCount int
-	// certifiedAt is when the first certificate that names the block arrived, or never.
-	certifiedAt time.Duration
 }
 
 // blockRequestFanout is the number of signers that each retry asks.
@@ -54,7 +48,7 @@ func (m *Machine) findCandidate(payloadHash types.Hash) *candidate {
 func (m *Machine) addCandidate(payloadHash types.Hash) *candidate {
 	block := m.findCandidate(payloadHash)
 	if block == nil {
-		block = &candidate{payloadHash: payloadHash, requestAt: never, certifiedAt: never}
+		block = &candidate{payloadHash: payloadHash, requestAt: never}
 		m.height.candidates = append(m.height.candidates, block)
 	}
 	block.round = m.round.number
@@ -99,7 +93,6 @@ func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
 // requestBlock starts to obtain the block of a certificate that came from peer.
 func (m *Machine) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
 	block := m.addCandidate(certificate.ValueHash)
-	block.certifiedAt = min(block.certifiedAt, m.getNow())
 	if block.certificate = &certificate; block.check != nil {
 		return
 	}

@@ -67,7 +67,7 @@ func (m *Machine) applyCertificate(peer transport.PeerID, certificate types.Sign
 	}
 	m.checkOwnSignature(certificate)
 	if certificate.Type == types.Precommit {
-		m.height.commit, m.height.seenAt, m.height.decidedAt = &certificate, min(m.height.seenAt, m.getNow()), m.getNow()
+		m.height.commit, m.height.seenAt = &certificate, min(m.height.seenAt, m.getNow())
 		m.requestBlock(peer, certificate)
 		if m.round.proposer == m.selfIndex && certificate.Round < m.round.number {
 			// The commit ends this node's turn, and a collector may have shown it to no other validator.

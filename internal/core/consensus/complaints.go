@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,9 +14,18 @@ import (
 // ends. Otherwise it offers the block to those that lack it. So either a quorum complains, or the round can still
 // decide. A timeout proves nothing of the kind, since fences and abstentions cause it too. See journal/demotion.md.
 
+// complaintHeights is the number of heights after a turn in which its complaints are signed and collected.
+const complaintHeights = 3
+
+// turn is a firm's part in a height: it proposes in a round before schedule.FirstUnfilteredRound.
+type turn struct {
+	height types.Height
+	firm   string
+}
+
 // getJudgmentDeadline returns when tryJudgeProposer is next due.
 func (m *Machine) getJudgmentDeadline() time.Duration {
-	if m.round.isJudged || !m.isStrictRound() || !m.canVote() {
+	if m.round.isJudged || !m.isFilteredRound() || !m.canVote() {
 		return never
 	}
 	return m.getTimelyDeadline()
@@ -32,25 +42,40 @@ func (m *Machine) tryJudgeProposer() bool {
 	if m.height.commit != nil || m.findPolka(m.round.number) != nil || (!isUnacceptable && m.hasProposedBlock()) || m.isProposerExcused() {
 		return true
 	}
-	complaint := types.Complaint{Height: m.view.GetHeight(), Firm: m.getFirm(m.round.proposer)}
+	m.sendComplaint(turn{m.view.GetHeight(), m.getFirm(m.round.proposer)}, m.getComplaintCollectors(m.round.number+1))
+	return true
+}
+
+// HandleOmission complains about the builder of a committed block that omits a bundle which it owed.
+func (m *Machine) HandleOmission(header *types.Header) {
+	if !m.IsVoting() || header.Context.ValidatorsHash != m.view.Context.ValidatorsHash {
+		return
+	}
+	accused := turn{header.Context.Height, m.getFirm(int(header.Payload.Proposer))}
+	if _, isRecent := m.complaintTallies[accused]; isRecent {
+		m.sendComplaint(accused, m.getComplaintCollectors(m.round.number))
+	}
+}
+
+func (m *Machine) sendComplaint(accused turn, collectors []int) {
+	complaint := types.Complaint{Height: accused.height, Firm: accused.firm}
 	signature, err := m.config.Signer.SignComplaint(&complaint, m.view.Validators)
 	if err != nil {
 		m.stopSigning(err)
-		return true
+		return
 	}
 	complaint.Aggregate = types.Aggregate{Signers: types.NewBitmap(m.view.Validators.GetCount(), m.selfIndex), Signature: signature}
-	m.sendToIndexes(m.getComplaintCollectors(), &ComplaintMessage{Complaint: complaint})
+	m.sendToIndexes(collectors, &ComplaintMessage{Complaint: complaint})
 	m.handleComplaint(m.config.Self, complaint)
-	return true
 }
 
 func (m *Machine) getFirm(index int) string { return m.view.Validators.GetValidator(index).Firm }
 
 // getComplaintCollectors returns the collectors of a retried vote, since the first ones may be the proposer's accomplices,
-// and the next round's proposer.
-func (m *Machine) getComplaintCollectors() []int {
+// and the proposer of nextRound, who can record the complaint first.
+func (m *Machine) getComplaintCollectors(nextRound types.Round) []int {
 	collectors := m.view.GetCollectors(m.round.number, retryCollectorFactor*m.config.Timing.CollectorCount)
-	if successor := m.view.GetProposer(m.round.number + 1); !slices.Contains(collectors, successor) {
+	if successor := m.view.GetProposer(nextRound); !slices.Contains(collectors, successor) {
 		collectors = append(collectors, successor)
 	}
 	return collectors
@@ -100,31 +125,33 @@ func (m *Machine) handleComplaint(peer transport.PeerID, complaint types.Complai
 	}
 }
 
-// openComplaintTally returns nil unless the complaint is about a proposer of a strict round of this height.
+// openComplaintTally returns nil unless the complaint is about a recent turn.
 func (m *Machine) openComplaintTally(complaint types.Complaint) *tally {
-	for round := range types.Round(schedule.FirstUnfilteredRound) {
-		if complaint.Height != m.view.GetHeight() || complaint.Firm != m.getFirm(m.view.GetProposer(round)) {
-			continue
+	accused := turn{complaint.Height, complaint.Firm}
+	votes, isRecent := m.complaintTallies[accused]
+	if isRecent && votes == nil {
+		votes = m.newTally(m.view.Validators)
+		message := complaint.GetSigningBytes(m.view.ChainID, m.view.Validators)
+		votes.getSigningBytes = func(types.Statement) []byte { return message }
+		votes.newMessage = func(vote types.SignedStatement) Message {
+			return &ComplaintMessage{Complaint: types.Complaint{Height: complaint.Height, Firm: complaint.Firm, Aggregate: vote.Aggregate}}
 		}
-		if m.height.complaintTallies[round] == nil {
-			votes, message := m.newTally(m.view.Validators), complaint.GetSigningBytes(m.view.ChainID, m.view.Validators)
-			votes.getSigningBytes = func(types.Statement) []byte { return message }
-			votes.newMessage = func(vote types.SignedStatement) Message {
-				return &ComplaintMessage{Complaint: types.Complaint{Height: complaint.Height, Firm: complaint.Firm, Aggregate: vote.Aggregate}}
-			}
-			m.height.complaintTallies[round] = votes
-		}
-		return m.height.complaintTallies[round]
+		m.complaintTallies[accused] = votes
 	}
-	return nil
+	return votes
 }
 
 func (m *Machine) findComplaint(firm string) int {
 	return slices.IndexFunc(m.complaints, func(complaint types.Complaint) bool { return complaint.Firm == firm })
 }
 
-// dropOldComplaints forgets those that the chain has recorded, or that have become too old.
-func (m *Machine) dropOldComplaints() {
+// updateComplaints opens the turns of a new height, and forgets the complaints that the chain has recorded, or that have become too old.
+func (m *Machine) updateComplaints() {
+	height := m.view.GetHeight()
+	maps.DeleteFunc(m.complaintTallies, func(accused turn, _ *tally) bool { return accused.height+complaintHeights < height })
+	for round := range types.Round(schedule.FirstUnfilteredRound) {
+		m.complaintTallies[turn{height, m.getFirm(m.view.GetProposer(round))}] = nil
+	}
 	m.complaints = slices.DeleteFunc(m.complaints, func(complaint types.Complaint) bool { return m.view.CheckComplaint(&complaint) != nil })
 }
 
@@ -140,7 +167,7 @@ func (m *Machine) forwardProposal() {
 		recipients = slices.AppendSeq(recipients, timeouts.voters.GetIndexes())
 	}
 	if round.isJudged && !round.isOffered {
-		recipients, round.isOffered = append(recipients, m.getComplaintCollectors()...), true
+		recipients, round.isOffered = append(recipients, m.getComplaintCollectors(m.round.number+1)...), true
 	}
 	recipients = slices.DeleteFunc(recipients, func(index int) bool {
 		isServed := round.forwardedTo.Contains(index)

@@ -29,14 +29,6 @@ type EnterRound struct {
 	Position Position
 	// DueAt is the monotonic time at which the height's block is due.
 	DueAt time.Duration
-	// MaxCutAdvance is how long before DueAt an honest proposer of this round may cut its block.
-	MaxCutAdvance time.Duration
-	// ProposedAt is 0, or the monotonic time by which the round's proposal and the parent's commit certificate had arrived while this node lagged.
-	ProposedAt time.Duration
-	// CommitDelay is how long this node took from the parent's commit certificate to this height.
-	CommitDelay time.Duration
-	// IsOverloaded says that recent blocks were large and slow, so that no round is strict.
-	IsOverloaded bool
 	// DroppedBlocks are the payload hashes of loaded blocks that are no longer needed.
 	DroppedBlocks []types.Hash
 }
@@ -45,6 +37,8 @@ type EnterRound struct {
 type BuildBlock struct {
 	Round types.Round
 	DueAt time.Duration
+	// EarliestAt is the time from which the pace allows the block. It is not after DueAt.
+	EarliestAt time.Duration
 	// LastDeferredDeadline keeps out the actions whose deadline is after the parent's time, and not after this one.
 	LastDeferredDeadline types.Time
 }

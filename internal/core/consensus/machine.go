@@ -38,31 +38,27 @@ type Machine struct {
 	parentCommit *types.SignedStatement
 	// selfIndex is this node's index in the view's validators, or -1.
 	selfIndex int
-	// dueAt is when this height's block is due.
-	dueAt time.Duration
-	// timerStartAt is the earliest start of a round's timer. A backdated parent does not advance it, so that its
-	// proposer cannot shorten the next proposer's time.
-	timerStartAt time.Duration
-	// cutAt is dueAt for the inclusion rule. It is earlier if this node entered the height late.
-	cutAt time.Duration
-	// ownCutAt is cutAt for this node's own block. It is later if the voters may have seen the parent later than this node.
-	ownCutAt time.Duration
-	pacer    pacer
+	// dueAt is when this height's block is due. Its proposer, which has another clock and saw the parent at another time, can
+	// take it to be due up to dueTolerance later.
+	dueAt, dueTolerance time.Duration
+	pacer               pacer
 	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
 	// It lengthens the timers,
 	// because under load validators finish a height further apart.
 	loadDelay time.Duration
 	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
 	hasParentSlices bool
-	overload        overloadState
 	// saturatedUntil is the end of the saturationPeriod of the last scheduling delay.
 	saturatedUntil time.Duration
+	checkTime      stopwatch
 	height         heightState
 	round          roundState
 
 	presence presenceState
 	// complaints holds the quorums' complaints that no block has recorded, one for each firm.
 	complaints []types.Complaint
+	// complaintTallies has a key for each recent turn that can be complained about. Its value is nil until the first complaint.
+	complaintTallies map[turn]*tally
 	// validatorsSeenFrom is the first height at which this process had the current set.
 	validatorsSeenFrom types.Height
 	confirms           map[types.Height]*confirmCollection
@@ -88,8 +84,6 @@ type heightState struct {
 	// commit is a verified commit certificate, whose block may still be missing.
 	commit       *types.SignedStatement
 	isCommitting bool
-	// isLargeBlock is BlockCheck.IsLarge of the committed block.
-	isLargeBlock bool
 	candidates   []*candidate
 	tallies      map[tallyKey]*tally
 	hasAlarmed   bool
@@ -106,13 +100,8 @@ type heightState struct {
 	latePower   types.Power
 	// noQuorumTimeoutCount is the number of rounds in which this node has timed out only because no quorum was left.
 	noQuorumTimeoutCount int
-	// decidedAt and parentDecidedAt are when the commit certificates of this height and of the parent arrived, or never.
-	decidedAt, parentDecidedAt time.Duration
-	isProposerUnpredicted      bool
 	// lastDeferredDeadline is BuildBlock.LastDeferredDeadline.
 	lastDeferredDeadline types.Time
-	// complaintTallies is indexed by the first round that the firm proposes.
-	complaintTallies [schedule.FirstUnfilteredRound]*tally
 }
 
 // roundState is discarded on a round change.
@@ -152,7 +141,7 @@ type roundState struct {
 // NewMachine returns a machine that does nothing until the first EnterHeight.
 func NewMachine(config Config) *Machine {
 	return &Machine{
-		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never, overload: newOverloadState(),
+		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
 		confirms:       map[types.Height]*confirmCollection{},
 		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
 		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
@@ -182,7 +171,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	}
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
 		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount())}
-		m.complaints, m.validatorsSeenFrom = nil, view.GetHeight()
+		m.complaints, m.complaintTallies, m.validatorsSeenFrom = nil, map[turn]*tally{}, view.GetHeight()
 		m.sightings = make([]sighting, view.Validators.GetCount())
 	}
 	now, isFirstHeight := m.getNow(), m.view == nil
@@ -192,17 +181,14 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.detectRollback(view, parentCommit)
 		m.pacer.spendToken(now, m.measurePaceInterval(view))
 	}
-	parent := m.view
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
 	m.scheduleBlock(isFirstHeight)
-	m.recordOverload(parent)
-	m.dropOldComplaints()
+	m.updateComplaints()
 	m.forgetIdlePeers()
 	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
 	m.height = heightState{
 		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
 		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
-		decidedAt: never, parentDecidedAt: m.height.decidedAt, isProposerUnpredicted: isProposerUnpredicted(parent, view),
 	}
 	m.recordSightings()
 	m.recreateRecordIfDue()
@@ -220,34 +206,22 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 // scheduleBlock derives the times of the new height from the state of the parent's.
 func (m *Machine) scheduleBlock(isFirstHeight bool) {
 	now, interval, parentDueAt := m.getNow(), m.view.Parameters.GetBlockInterval(), m.dueAt
-	m.dueAt = max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
-	if m.loadDelay, m.timerStartAt = 0, m.dueAt; m.round.proposal != nil {
+	latestAt := max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
+	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
+	if m.dueAt = latestAt; !isFirstHeight {
+		earliestAt := now
+		if m.height.seenAt != never {
+			earliestAt = max(now, m.height.seenAt+interval)
+		}
+		m.dueAt = min(latestAt, max(earliestAt, m.pacer.tokenAt))
+	}
+	if m.loadDelay = 0; m.round.proposal != nil {
 		m.loadDelay = min(max(now-max(m.round.proposedAt, parentDueAt), 0), m.config.Timing.DecisionTimeout)
-		m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)
+		// A backdated parent must not shorten the next proposer's time.
+		latestAt = max(latestAt, min(now, m.round.proposedAt)+interval)
 	}
 	// The proposer and the other voters can measure a longer pace interval than this node.
-	m.timerStartAt += max(maxGossipInterval-interval, 0)
-	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
-	if m.cutAt = m.dueAt; !isFirstHeight {
-		cutAt := now
-		if m.height.seenAt != never {
-			cutAt = max(now, m.height.seenAt+interval)
-		}
-		m.cutAt = min(m.dueAt, max(cutAt, m.pacer.tokenAt))
-	}
-	m.ownCutAt = min(m.dueAt, max(m.cutAt, m.estimateParentArrival()+interval))
-}
-
-// estimateParentArrival returns the time by which a quorum had the parent's proposal. This node's own copy does not show that: it
-// can be of another block, or have come first. See journal/honest-proposer-refused-for-omission.md.
-func (m *Machine) estimateParentArrival() time.Duration {
-	certifiedAt := m.getNow()
-	if m.parentCommit != nil {
-		if parent := m.findCandidate(m.parentCommit.ValueHash); parent != nil {
-			certifiedAt = min(certifiedAt, parent.certifiedAt)
-		}
-	}
-	return certifiedAt - m.height.quorumRoundTrip
+	m.dueTolerance = latestAt - m.dueAt + max(maxGossipInterval-interval, 0)
 }
 
 // getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.

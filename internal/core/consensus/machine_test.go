@@ -310,3 +310,28 @@ func TestBlockWithoutOverdueEvidenceIsRefusedUnloadedUnlessItIsCertified(t *test
 	h.expect(h.endRound(2), "sync, lock true")
 	h.expect(h.propose(block, 3, 2), "prevote")
 }
+
+func findEffect[T consensus.Effect](t testing.TB, effects []consensus.Effect) (found T) {
+	t.Helper()
+	if !slices.ContainsFunc(effects, func(effect consensus.Effect) (isFound bool) {
+		found, isFound = effect.(T)
+		return isFound
+	}) {
+		t.Fatalf("effects are %+v, expected a %T", effects, found)
+	}
+	return found
+}
+
+// newNextView returns the view of the next height, whose block is due at once.
+func (h *harness) newNextView() *schedule.View {
+	next := &schedule.View{ChainID: h.view.ChainID, Context: h.view.Context, Parameters: h.view.Parameters, Validators: h.view.Validators, Protocol: h.view.Protocol}
+	next.Context.Height, next.Context.ParentTime = next.Context.Height+1, next.Context.ParentTime+1
+	return next
+}
+
+// enterView returns the effects of entering next after the block of commit.
+func (h *harness) enterView(next *schedule.View, commit types.Statement) []consensus.Effect {
+	h.view = next
+	h.machine.EnterHeight(next, &types.SignedStatement{Statement: commit})
+	return h.machine.TakeEffects()
+}

@@ -51,6 +51,3 @@ func (m *Machine) measurePaceInterval(view *schedule.View) time.Duration {
 func (m *Machine) isWaitingForToken() bool {
 	return m.getNow() < m.pacer.tokenAt && len(m.height.polkas) == 0 && m.height.commit == nil
 }
-
-// GetTokenTime returns when the pace allows a prevote at the current height.
-func (m *Machine) GetTokenTime() time.Duration { return m.pacer.tokenAt }

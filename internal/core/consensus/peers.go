@@ -202,10 +202,7 @@ func (m *Machine) replayDeferred() bool {
 	}
 	for _, entry := range ready {
 		if m.getNow() >= m.distrustedUntil[entry.peer] {
-			wasDecided := m.height.commit != nil
-			if m.dispatchMessage(entry.peer, entry.message); !wasDecided && m.height.commit != nil {
-				m.height.decidedAt = entry.arrivedAt
-			}
+			m.dispatchMessage(entry.peer, entry.message)
 		}
 	}
 	return len(ready) > 0

@@ -46,7 +46,7 @@ func (m *Machine) startProbing() {
 	if m.round.number > 0 && m.canVote() {
 		m.probes.lookaheadUntil = now + lookaheadPeriod
 	}
-	if m.scheduleProbe(); now < m.probes.lookaheadUntil && !m.isOverloaded() {
+	if m.scheduleProbe(); now < m.probes.lookaheadUntil {
 		m.round.probe.sendAt, m.round.probe.isLookaheadDue = now, true
 	}
 }
@@ -117,10 +117,10 @@ func (m *Machine) probeValidator(index int) {
 // getProbeDeadline returns when the proposer's silence ends the round. The timeout grows with the round, so that a slow network still decides.
 func (m *Machine) getProbeDeadline() time.Duration {
 	probe, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
-	if !isPending || m.isOverloaded() {
+	if !isPending {
 		return never
 	}
-	return probe.firstSentAt + m.getProposalTimeout() + m.getNetworkDelay()
+	return probe.firstSentAt + m.getProposalTimeout() + m.getNetworkDelay() + m.getCheckExtension()
 }
 
 func (m *Machine) recordProbeAnswer(peer transport.PeerID) { delete(m.probes.pending, peer) }

@@ -31,8 +31,6 @@ func (m *Machine) startProposing() {
 	if m.round.number > 0 {
 		// A collector may have withheld the certificate from validators that it means to lock late.
 		m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})
-	} else if m.height.isProposerUnpredicted {
-		m.sendParentCommit()
 	}
 }
 
@@ -41,18 +39,16 @@ func (m *Machine) startProposing() {
 func (m *Machine) getCutTime() time.Duration {
 	isParentFromFuture := m.view.Context.ParentTime >= m.config.Clock.GetWallTime()
 	if now := m.getNow(); m.round.number > 0 && isParentFromFuture && now < m.height.enteredAt+lagDelay {
-		return min(m.ownCutAt, max(now, m.pacer.tokenAt))
+		return min(m.dueAt, max(now, m.pacer.tokenAt))
 	}
-	return m.ownCutAt
+	return m.dueAt
 }
 
-// getMaxCutAdvance returns EnterRound.MaxCutAdvance, which allows for the early cut of getCutTime.
-func (m *Machine) getMaxCutAdvance() time.Duration {
-	wasParentFromFuture := m.dueAt >= m.height.enteredAt+m.view.Parameters.GetBlockInterval()
-	if m.round.number == 0 || !wasParentFromFuture {
-		return 0
+// sendParentCommit sends the parent's commit certificate to the validators that have not confirmed the parent.
+func (m *Machine) sendParentCommit() {
+	if m.round.number == 0 && m.parentCommit != nil {
+		m.sendToIndexes(slices.Collect(m.selectMissing(m.view.GetHeight()).GetIndexes()), &CertificateMessage{Certificate: *m.parentCommit})
 	}
-	return max(m.cutAt-max(m.getNow(), m.pacer.tokenAt), 0)
 }
 
 func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
@@ -101,7 +97,7 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: max(state.cutAt, m.getOfferDeadline()), LastDeferredDeadline: m.height.lastDeferredDeadline})
+	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: state.cutAt, EarliestAt: m.pacer.tokenAt, LastDeferredDeadline: m.height.lastDeferredDeadline})
 	return true
 }
 

@@ -18,10 +18,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.startRoundTimers()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emitEffect(EnterRound{
-		Position: m.GetPosition(), DueAt: m.cutAt, ProposedAt: m.getLaggingProposalTime(), CommitDelay: m.getCommitDelay(),
-		MaxCutAdvance: m.getMaxCutAdvance(), IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates(),
-	})
+	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.dueAt, DroppedBlocks: m.dropOldCandidates()})
 	// This may be the only copy. It is read at the start, after a repair of the log below it, and again after a read error.
 	if lock := m.height.lock; lock != nil && !m.findCandidate(lock.ValueHash).isValid() {
 		m.emitEffect(LoadLockedBlock{Lock: lock.Statement})
@@ -149,9 +146,6 @@ func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
 }
 
 func (m *Machine) breaksInclusionRule(check *BlockCheck) bool {
-	if check.OmitsTransfers && m.isStrictRound() {
-		return true
-	}
 	return check.OmitsEvidence && !evidence.IsInclusionWaived(m.view, m.round.number)
 }
 
@@ -179,7 +173,7 @@ func (m *Machine) tryCommit() bool {
 	if block == nil || block.check == nil {
 		return false
 	}
-	m.height.isCommitting, m.height.isLargeBlock = true, block.check.IsLarge
+	m.height.isCommitting = true
 	if block.check.Err != nil {
 		m.stopSigning(fmt.Errorf("%w at height %d: %w", ErrInvalidCertifiedBlock, commit.Height, block.check.Err))
 	} else {

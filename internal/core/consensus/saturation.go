@@ -13,11 +13,11 @@ func (m *Machine) HandleSchedulingDelay(delay time.Duration) {
 	}
 }
 
-// isProposerExcused reports whether load can explain why the round has no acceptable block. It may use up the firm's waiver.
+// isProposerExcused reports whether load can explain why the round has no acceptable block.
 func (m *Machine) isProposerExcused() bool {
 	if block := m.findCandidate(m.round.payloadHash); block != nil && block.check != nil && block.check.Err != nil {
 		return false
 	}
 	// The proposer of a shortened round may still use the longer round trip.
-	return m.round.isShortened || m.getNow() < m.saturatedUntil || m.tryWaiveComplaint(m.getFirm(m.round.proposer))
+	return m.round.isShortened || m.getNow() < m.saturatedUntil
 }

@@ -49,10 +49,36 @@ func (m *Machine) measureQuorumRoundTrip() (roundTrip time.Duration) {
 	return roundTrip
 }
 
-// isStrictRound reports whether the round can demote its proposer, and ends early if its block's parts are missing. In
+// isFilteredRound reports whether the round's proposer is neither absent nor demoted, and can be demoted for it. In
 // later rounds the timeouts grow, and any proposal earns the decision timeout, so that a slow network still decides.
-func (m *Machine) isStrictRound() bool {
-	return m.round.number < schedule.FirstUnfilteredRound && !m.isOverloaded()
+func (m *Machine) isFilteredRound() bool { return m.round.number < schedule.FirstUnfilteredRound }
+
+// stopwatch sums the periods in which it runs.
+type stopwatch struct {
+	isRunning          bool
+	startedAt, elapsed time.Duration
+}
+
+func (s *stopwatch) setRunning(now time.Duration, isRunning bool) {
+	if s.isRunning {
+		s.elapsed += now - s.startedAt
+	}
+	s.isRunning, s.startedAt = isRunning, now
+}
+
+// HandleChecking reports that this node has started or stopped checking slices.
+func (m *Machine) HandleChecking(isChecking bool) {
+	m.checkTime.setRunning(m.getNow(), isChecking)
+}
+
+// getCheckExtension returns the time that this node has spent on slices in this round. A faulty proposer chooses that time, so it has a
+// bound. While a check runs, the result is that bound.
+func (m *Machine) getCheckExtension() time.Duration {
+	limit := m.config.Timing.DecisionTimeout / 2
+	if m.checkTime.isRunning {
+		return limit
+	}
+	return min(m.checkTime.elapsed, limit)
 }
 
 // scaleForRound returns the value of a round-0 timeout in round.
@@ -107,6 +133,7 @@ func (m *Machine) startRoundTimers() {
 	}
 	m.round.roundTrip = m.includeProposerRoundTrip(m.height.quorumRoundTrip)
 	m.round.timelyUntil = m.computeTimelyUntil()
+	m.checkTime.startedAt, m.checkTime.elapsed = m.getNow(), 0
 	m.scheduleRoundTripCheck()
 	m.startProbing()
 }
@@ -119,7 +146,7 @@ func (m *Machine) includeProposerRoundTrip(quorumRoundTrip time.Duration) time.D
 
 // computeTimelyUntil returns roundState.timelyUntil for a round that starts now.
 func (m *Machine) computeTimelyUntil() time.Duration {
-	return max(m.getNow(), m.timerStartAt, m.getOfferDeadline()) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
+	return max(m.getNow(), m.dueAt+m.dueTolerance) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
 }
 
 func (m *Machine) scheduleRoundTripCheck() {
@@ -155,9 +182,9 @@ func (m *Machine) shortenRoundIfFaster(now time.Duration) {
 // proposer's site alone, which must not cost the proposer its round.
 func (m *Machine) getTimelyDeadline() time.Duration {
 	if m.round.proposal == nil {
-		return m.round.timelyUntil
+		return m.round.timelyUntil + m.getCheckExtension()
 	}
-	return m.round.timelyUntil + min(pullRoundTrips*m.round.roundTrip+transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxPullRoundTrips*m.round.roundTrip)
+	return m.round.timelyUntil + m.getCheckExtension() + min(pullRoundTrips*m.round.roundTrip+transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxPullRoundTrips*m.round.roundTrip)
 }
 
 // getNetworkDelay returns what distance and load add to one step of a round.
@@ -198,13 +225,13 @@ func (m *Machine) hasProposerLeft() bool {
 func (m *Machine) getRoundDeadline() time.Duration {
 	round := &m.round
 	proposalDeadline := m.getTimelyDeadline() + m.getProposalTimeout()*(8-timelyEighths)/8 + m.getNetworkDelay() + m.loadDelay/2
-	decisionDeadline := round.proposedAt + m.scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay
+	decisionDeadline := round.proposedAt + m.scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay + m.getCheckExtension()
 	switch {
 	case round.proposal == nil:
 		return min(proposalDeadline, m.getProbeDeadline())
-	case (m.isStrictRound() || m.hasProposerLeft()) && !m.hasProposedBlock():
+	case (m.isFilteredRound() || m.hasProposerLeft()) && !m.hasProposedBlock():
 		return proposalDeadline
-	case m.isStrictRound() && round.ownVotes[types.Prevote] != nil && m.findPolka(round.number) == nil && m.height.commit == nil:
+	case m.isFilteredRound() && round.ownVotes[types.Prevote] != nil && m.findPolka(round.number) == nil && m.height.commit == nil:
 		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
 		// deadline leaves a timely prevote one retry, and a late one a step.
 		return max(proposalDeadline, round.prevotedAt+m.getNetworkDelay()+m.loadDelay/2) + m.config.Timing.RetryDelay/2

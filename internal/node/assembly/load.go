@@ -143,8 +143,6 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
 		directory, _ := a.config.State.GetDirectory()
 		entry.check.OpenDeadline = directory.FindOpenDeadline(entry.block.Slices, work.view.Context.ParentTime)
-		entry.check.IsLarge = isLargeBlock(entry.block, &work.view.Parameters)
-		entry.check.OmitsTransfers = work.stream.hasSliceOutside(entry.manifest)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
 				a.config.Broadcast.Retain(work.view.GetHeight(), hash, held.data)
@@ -152,13 +150,4 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 		}
 	}
 	a.config.OnChecked(&entry.manifest.Header, entry.block, *entry.check)
-}
-
-func isLargeBlock(block *types.Block, parameters *types.Parameters) bool {
-	const largeBlockDivisor = 8
-	var byteCount, signatureCount int
-	for _, slice := range block.Slices {
-		byteCount, signatureCount = byteCount+len(slice.Bytes), signatureCount+slice.GetSignatureCount()
-	}
-	return byteCount > int(parameters.MaxBlockBytes/largeBlockDivisor) || signatureCount > int(parameters.MaxBlockSignatures/largeBlockDivisor)
 }

@@ -108,13 +108,3 @@ func (a *Assembler) claimRun(work *heightWork, hashes []types.Hash) *run {
 	current.isClaimed = current.isClaimed || current.run == nil
 	return &run{execution: a.config.State.BeginBlock()}
 }
-
-// hasSliceOutside reports whether the proposer has streamed a slice that manifest lacks. Nobody offers it that slice's batches.
-func (s *stream) hasSliceOutside(manifest *types.Manifest) bool {
-	for index, hash := range s.hashes {
-		if int(index) >= len(manifest.SliceHashes) || manifest.SliceHashes[index] != hash {
-			return true
-		}
-	}
-	return false
-}

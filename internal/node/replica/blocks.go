@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -57,47 +56,12 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 			r.machine.HandleCheckedBlock(payloadHash, check)
 			return
 		}
-		if delay := r.height.inclusionCheckAt - r.loop.GetMonotonicTime(); delay > 0 {
-			r.loop.PostAfter(delay, func() { r.handleChecked(header, block, check) })
-			return
-		}
-		check.OmitsTransfers = r.isOfCurrentProposer(header) && (check.OmitsTransfers || r.Mempool.OmitsTransfers(block))
-		if check.OmitsTransfers {
-			r.reportOmission(header)
-		} else if r.isOfCurrentProposer(header) {
-			r.judgeAgainAtToken(block, check)
-		}
 		r.reportStage(StageChecked, header.Payload.Time)
 		r.height.blocks[payloadHash] = block
 		r.machine.HandleCheckedBlock(payloadHash, check)
 		// The prevote leaves first; the Merkle roots are computed while the votes travel.
 		r.runEffects()
 		r.assembler.Execute(header.Context.Height, payloadHash)
-	})
-}
-
-func (r *Replica) reportOmission(header *types.Header) {
-	r.config.Logger.Info("refused a block that omits transfers", "height", header.Context.Height,
-		"proposer", r.view.Validators.GetValidator(int(header.Payload.Proposer)).Name)
-	if r.config.Hooks.OnOmission != nil {
-		r.config.Hooks.OnOmission(r.view.Validators.GetValidator(int(header.Payload.Proposer)).Firm)
-	}
-}
-
-// judgeAgainAtToken applies the inclusion rule once more just before the prevote of a block that waits for the pace.
-// An honest proposer cuts no earlier, and an early block would otherwise use up an interval without its transfers.
-func (r *Replica) judgeAgainAtToken(block *types.Block, check consensus.BlockCheck) {
-	tokenTime, position := r.machine.GetTokenTime(), r.machine.GetPosition()
-	if !r.Mempool.ExtendProposal(tokenTime) {
-		return
-	}
-	r.loop.PostAfter(tokenTime-r.loop.GetMonotonicTime()-time.Millisecond, func() {
-		r.postAt(position.Height, func() {
-			if check.OmitsTransfers = r.machine.GetPosition() == position && r.Mempool.OmitsTransfers(block); check.OmitsTransfers {
-				r.reportOmission(&block.Header)
-				r.machine.HandleCheckedBlock(block.Header.Payload.GetHash(), check)
-			}
-		})
 	})
 }
 

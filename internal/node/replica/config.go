@@ -82,7 +82,7 @@ type Hooks struct {
 	OnConfirm func(height types.Height, certificate types.Aggregate)
 	// OnStage receives the time from a block's own time to the end of each of its stages on this node.
 	OnStage func(stage Stage, elapsed time.Duration)
-	// OnOmission receives the firm of a proposer whose block omits transfers that it must have had.
+	// OnOmission receives the firm of a proposer whose committed block omits a bundle that it owed.
 	OnOmission func(firm string)
 	// OnHalt receives the cause after which the replica signs and sends no consensus message any more.
 	OnHalt func(cause error)

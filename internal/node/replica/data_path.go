@@ -54,13 +54,12 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	round := mempool.Round{
 		Height: effect.Position.Height, Number: number, Proposer: r.view.Validators.GetValidator(r.view.GetProposer(number)).NodeKey,
 		DueAt: effect.DueAt, IsAboutToPropose: r.view.IsAboutToPropose(self, number), MaxBlockBytes: int(r.view.Parameters.MaxBlockBytes),
-		MaxBlockSignatures: int(r.view.Parameters.MaxBlockSignatures), MaxCutAdvance: effect.MaxCutAdvance,
-		NextProposer: r.view.Validators.GetValidator(r.view.PredictNextProposer(0)).NodeKey,
+		MaxBlockSignatures: int(r.view.Parameters.MaxBlockSignatures),
+		NextProposer:       r.view.Validators.GetValidator(r.view.PredictNextProposer(0)).NodeKey,
 	}
 	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
 		round.FirmCount = len(r.State.GetFirms())
 	}
-	round.IsOverloaded, round.ProposedAt, round.CommitDelay, round.Protocol = effect.IsOverloaded, effect.ProposedAt, effect.CommitDelay, r.view.Protocol
 	r.Mempool.EnterRound(round)
 }
 
@@ -75,9 +74,4 @@ func (r *Replica) getSiteCollectors(position consensus.Position) []transport.Pee
 		return nil
 	}
 	return roots
-}
-
-// isOfCurrentProposer reports whether header is of a block that the current round's proposer has built.
-func (r *Replica) isOfCurrentProposer(header *types.Header) bool {
-	return int(header.Payload.Proposer) == r.view.GetProposer(r.machine.GetPosition().Round)
 }

@@ -55,13 +55,6 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.builder.Build(r.view, effect)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
-		if r.isOfCurrentProposer(&effect.Manifest.Header) {
-			handleProposal := r.Mempool.HandleForwardedProposal
-			if effect.IsStreamed {
-				handleProposal = r.Mempool.HandleProposal
-			}
-			r.height.inclusionCheckAt = max(r.height.inclusionCheckAt, r.loop.GetMonotonicTime()+handleProposal(r.view.GetHeight()))
-		}
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.LoadLockedBlock:
 		r.postAt(effect.Lock.Height, func() { r.restoreLockedBlock(effect.Lock) })

@@ -83,8 +83,6 @@ type heightState struct {
 	waiters  []func(error)
 	// The decision of a height that would end protocol 1 also waits for isProtocolAdopted.
 	isProtocolAdopted, isStopSurveyed bool
-	// inclusionCheckAt is the time from which the mempool can judge the current proposal.
-	inclusionCheckAt time.Duration
 }
 
 // Open recovers the data directory and queues the start on the loops.

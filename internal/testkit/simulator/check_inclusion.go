@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A block includes each batch that an honest entry node admitted inclusionDelay and two and a half round trips before it was due.
+	// The block of an honest proposer includes each batch that an honest entry node admitted inclusionDelay and two and a half round trips before it was due.
 	// checkInclusion spends one of them on the time from the cut to the first prevote.
 	inclusionDelay = 500 * time.Millisecond
-	// firstExemptRound is the round from which validators no longer refuse an omission.
+	// firstExemptRound is the round from which a proposer may build a smaller block.
 	firstExemptRound = 3
 )
 
@@ -54,6 +54,7 @@ func (c *cluster) checkInclusion(block *types.Block) {
 	roundTrip := 2 * c.getMaxDelay()
 	dueTime := min(proposal.time, audit.parentProposalTime+c.config.parameters.GetBlockInterval()) - roundTrip
 	audit.parentProposalTime = proposal.time
+	builder := c.findBuilder(c.commits.views[block.GetHeight()], &block.Header)
 	audit.pending = slices.DeleteFunc(audit.pending, func(admitted admittedBatch) bool {
 		isIncluded := slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool {
 			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.ID })
@@ -62,10 +63,10 @@ func (c *cluster) checkInclusion(block *types.Block) {
 		case isIncluded:
 			c.counts["batch included on timely links"]++
 		case c.hasVoidAttestations(admitted.Batch, c.commits.views[block.GetHeight()]):
-		case dueTime < overdueTime || proposal.round >= firstExemptRound:
+		case dueTime < overdueTime || proposal.round >= firstExemptRound || !builder.isHonest():
 		default:
 			c.fail("block %d of %v omits a batch that %v admitted at %v, %v before the block was due", block.GetHeight(),
-				c.findBuilder(c.commits.views[block.GetHeight()], &block.Header), admitted.entry, admitted.admissionTime, dueTime-admitted.admissionTime)
+				builder, admitted.entry, admitted.admissionTime, dueTime-admitted.admissionTime)
 		}
 		return isIncluded
 	})

@@ -40,7 +40,7 @@ func TestFaultyRelaysDelayNoBatchAndCostNoRound(t *testing.T) {
 	}
 }
 
-func TestCensoringProposerCommitsNoBlockThatOmitsAnOverdueBatch(t *testing.T) {
+func TestCensoredBatchCommitsInTheNextHonestBlock(t *testing.T) {
 	for _, censorshipRate := range []float64{0.3, 1} {
 		runWithTransfers(t, strategy{relay: relayStrategy{isRelaying: true}, censorshipRate: censorshipRate})
 	}

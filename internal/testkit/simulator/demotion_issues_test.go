@@ -20,7 +20,7 @@ func (s *script) isDemotedAfterTurn() bool {
 }
 
 // A late block omits a batch that only two of seven honest validators hold, and the adversary abstains.
-func TestProposerThatSplitsTheVotersIsDemoted(t *testing.T) {
+func TestBatchThatAMinorityHoldsDoesNotSplitTheVoters(t *testing.T) {
 	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
 		s.takeNextTurn()
 		s.filterMessage = func(message *simnet.Message) bool { return decodeConsensusMessage(message) != nil }
@@ -30,14 +30,7 @@ func TestProposerThatSplitsTheVotersIsDemoted(t *testing.T) {
 		}
 		s.runFor(200 * time.Millisecond)
 		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
-		s.awaitRound(1, s.honest...)
-		s.requireCondition(s.commits.proofs[s.height] == nil, "the block was decided")
-		s.healNetwork()
-		var violation error
-		if height := s.height; !s.isDemotedAfterTurn() {
-			violation = fmt.Errorf("the proposer wasted round 0 of height %d, and is not demoted", height)
-		}
-		knownissue.ExpectFailure(t, "split-vote-demotes-nobody", violation)
+		s.requireAllPrevote(s.height, 0)
 	})
 }
 

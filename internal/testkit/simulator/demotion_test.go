@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -69,17 +68,6 @@ func TestBlockShownToOneValidatorIsStillDecided(t *testing.T) {
 		witnesses := slices.DeleteFunc(slices.Clone(s.honest), func(honest *node) bool { return slices.Contains(collectors, s.getValidatorIndex(honest)) })
 		s.runFor(200 * time.Millisecond)
 		s.sendBlock(newBackdatedBlock(s.view), witnesses[0])
-		s.awaitCommit(time.Minute, s.height, s.honest...)
-		s.requireCondition(s.getDecision().Round == 0, "decided in round %d, expected 0", s.getDecision().Round)
-	})
-}
-
-// The block is complete at its due time. Refusing it for the time of its forwarding would waste the round, and demote nobody.
-func TestForwardedBlockAnswersOnlyForItsDueTime(t *testing.T) {
-	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
-		s.takeNextTurn()
-		s.sendBlock(newBackdatedBlock(s.view), s.honest[0])
-		s.honest[1].replica.Broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(s.workload.newBatch(s.height - 1).Bytes)}})
 		s.awaitCommit(time.Minute, s.height, s.honest...)
 		s.requireCondition(s.getDecision().Round == 0, "decided in round %d, expected 0", s.getDecision().Round)
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -45,27 +44,18 @@ func (s *script) hideBatchesFrom(excluded ...*node) {
 	s.Schedule(50*time.Millisecond, func() { s.hideBatchesFrom(excluded...) })
 }
 
-// checkAllPrevote commits height, and returns an error if an honest validator has not prevoted in round.
-func (s *script) checkAllPrevote(height types.Height, round types.Round) error {
+// requireAllPrevote commits height, and fails if an honest validator has not prevoted in round.
+func (s *script) requireAllPrevote(height types.Height, round types.Round) {
+	s.t.Helper()
 	s.enterHeight(height)
 	s.awaitCommit(time.Minute, height, s.honest...)
 	for _, voter := range s.honest {
-		if _, hasPrevoted := s.findVote(voter, types.Prevote, round); !hasPrevoted {
-			return fmt.Errorf("%v has not prevoted the block of honest %v", voter, s.findProposer(s.view, round))
-		}
-	}
-	return nil
-}
-
-func (s *script) requireAllPrevote(height types.Height, round types.Round) {
-	s.t.Helper()
-	if err := s.checkAllPrevote(height, round); err != nil {
-		s.t.Fatal(err)
+		_, hasPrevoted := s.findVote(voter, types.Prevote, round)
+		s.requireCondition(hasPrevoted, "%v has not prevoted the block of honest %v", voter, s.findProposer(s.view, round))
 	}
 }
 
-// Voters judge a block that precedes their offers by batches which they have not offered.
-func TestHonestProposerDoesNotCutBeforeTheOffers(t *testing.T) {
+func TestHonestProposerAfterAFaultyOneGetsEveryPrevote(t *testing.T) {
 	for name, decideParent := range map[string]func(s *script, proposer *node){
 		"it saw only the proposal of a lost round": func(s *script, proposer *node) {
 			s.runFor(600 * time.Millisecond)
@@ -120,7 +110,7 @@ func withTwoByzantineTurns(config *clusterConfig) {
 }
 
 // One faulty proposer dates its block ahead, and the next ends round 0 at once with an invalid block.
-func TestProposerOfRoundOneAfterAParentFromTheFutureGetsTheOffers(t *testing.T) {
+func TestProposerOfRoundOneAfterAParentFromTheFutureGetsEveryPrevote(t *testing.T) {
 	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
 		s.enterHeight(firstByzantineHeight - 1)
 		s.takeNextTurn()
@@ -134,7 +124,7 @@ func TestProposerOfRoundOneAfterAParentFromTheFutureGetsTheOffers(t *testing.T) 
 	})
 }
 
-func TestProposerWhoseClockIsAheadGetsTheOffers(t *testing.T) {
+func TestProposerWhoseClockIsAheadGetsEveryPrevote(t *testing.T) {
 	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
 		for s.findNextProposer(s.view).isByzantine {
 			s.enterHeight(s.height + 1)
@@ -144,12 +134,12 @@ func TestProposerWhoseClockIsAheadGetsTheOffers(t *testing.T) {
 		s.enterHeight(s.height + 1)
 		s.adversary.strategy = strategy{isCompliant: true}
 		s.hideBatchesFrom(proposer)
-		knownissue.ExpectFailure(t, "honest-proposer-refused-for-omission", s.checkAllPrevote(s.height, 0))
+		s.requireAllPrevote(s.height, 0)
 	})
 }
 
 // The proposer waits only for the offers within the round trip of a quorum.
-func TestProposerOfRoundOneGetsTheOffersOfADistantVoter(t *testing.T) {
+func TestProposerOfRoundOneGetsNoComplaintOfADistantVoter(t *testing.T) {
 	runAttackScript(t, withLargeHonestMajority, func(s *script) {
 		s.enterFaultyTurn()
 		s.adversary.strategy = strategy{isCompliant: true}
@@ -168,7 +158,7 @@ func TestProposerOfRoundOneGetsTheOffersOfADistantVoter(t *testing.T) {
 			return statement.Type != types.Prevote
 		}
 		s.awaitVotes(types.Timeout, 1, distant)
-		knownissue.ExpectFailure(t, "honest-proposer-refused-for-omission", violation)
+		s.requireCondition(violation == nil, "%v", violation)
 	})
 }
 
