@@ -73,7 +73,21 @@ func (m *Machine) IsVoting() bool {
 
 // isSigningMember reports whether this node is a recovered validator of the current height, and has the height's rules.
 func (m *Machine) isSigningMember() bool {
-	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && m.view.Protocol != types.Protocol1
+	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && m.view.IsVotable() && !m.HasUnmarkedLock()
+}
+
+// HasUnmarkedLock reports whether release 0.4.0 has locked this validator on a block that passes the stop in protocol 3.
+func (m *Machine) HasUnmarkedLock() bool {
+	if m.height.lock == nil {
+		return false
+	}
+	block := m.findCandidate(m.height.lock.ValueHash)
+	return block.isValid() && !m.isVotableBlock(block)
+}
+
+// isVotableBlock excludes a block that lacks a due upgrade marker. It stays valid, because a quorum may have committed it.
+func (m *Machine) isVotableBlock(block *candidate) bool {
+	return block.isValid() && (!m.view.IsProtocol4Due || block.manifest.Report.IsUpgradeMarker())
 }
 
 func (m *Machine) retryFence(now time.Duration) {

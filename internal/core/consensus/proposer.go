@@ -87,7 +87,7 @@ func (m *Machine) tryPropose() bool {
 	}
 	for _, polka := range slices.Backward(m.height.polkas) {
 		block := m.findCandidate(polka.ValueHash)
-		if block.isValid() {
+		if m.isVotableBlock(block) {
 			state.hasChosen = true
 			m.proposeBlock(block.manifest, new(polka.GetCertificate()))
 			return true

@@ -117,7 +117,7 @@ func (m *Machine) tryPrevote() bool {
 	}
 	statement := proposal.Manifest.Header.GetStatement(types.Prevote, m.round.number)
 	block := m.findCandidate(statement.ValueHash)
-	if !block.isValid() || !m.isAllowedByLock(statement.ValueHash, proposal.Polka) ||
+	if !m.isVotableBlock(block) || !m.isAllowedByLock(statement.ValueHash, proposal.Polka) ||
 		(proposal.Polka == nil && !m.isAcceptableNewBlock(block)) {
 		return false
 	}
@@ -152,7 +152,7 @@ func (m *Machine) breaksInclusionRule(check *BlockCheck) bool {
 // tryPrecommit implements rule 3. Only a polka of the current round changes the lock.
 func (m *Machine) tryPrecommit() bool {
 	polka := m.findPolka(m.round.number)
-	if polka == nil || m.round.ownVotes[types.Precommit] != nil || !m.canVote() || !m.findCandidate(polka.ValueHash).isValid() {
+	if polka == nil || m.round.ownVotes[types.Precommit] != nil || !m.canVote() || !m.isVotableBlock(m.findCandidate(polka.ValueHash)) {
 		return false
 	}
 	m.height.lock = polka

@@ -65,6 +65,9 @@ const FirstUnfilteredRound = 3
 // GetHeight returns the height to decide.
 func (v *View) GetHeight() types.Height { return v.Context.Height }
 
+// IsVotable reports whether this release takes part in deciding this height.
+func (v *View) IsVotable() bool { return !v.IsStopped && v.Protocol >= types.Protocol2 }
+
 // IsLeavingProtocol1 reports whether this is the height of a stop that ends types.Protocol1. If its block is committed
 // already, only the next context shows whether the quorum had upgraded.
 func (v *View) IsLeavingProtocol1() bool {

@@ -27,6 +27,9 @@ func (r *Replica) handlePart(part broadcast.Part) {
 
 func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice, evidence []types.Evidence) {
 	r.postAt(position.Height, func() {
+		if r.view.IsProtocol4Due {
+			slices = nil
+		}
 		blockTime := max(r.loop.GetWallTime(), r.view.Context.ParentTime+1)
 		// The builder has omitted the actions that expire by the block's due time, but it can finish later than that.
 		directory, _ := r.State.GetDirectory()
@@ -34,7 +37,7 @@ func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice
 			blockTime = min(blockTime, deadline-1)
 		}
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())
-		if r.view.IsProtocol3Due {
+		if r.view.IsProtocol3Due || r.view.IsProtocol4Due {
 			block = block.WithUpgradeMarker()
 		} else {
 			block = block.WithReport(r.machine.GetScheduleReport())

@@ -27,6 +27,8 @@ type Status struct {
 	// IsRecovered says that the restart fence is complete, and IsVoting that this node is a validator above its fence.
 	IsRecovered, IsVoting bool
 	HasSignerRecord       bool
+	// HasUnmarkedLock is consensus.Machine.HasUnmarkedLock.
+	HasUnmarkedLock bool
 	// HasSeenForeignContext says that a quorum certified a context other than this node's.
 	HasSeenForeignContext bool
 	// UnconfirmedHeightCount is the number of stored heights whose confirm certificate is known to be missing.
@@ -41,6 +43,7 @@ func (r *Replica) publishStatus() {
 	status := r.counters
 	status.Position, status.UnconfirmedHeightCount = r.machine.GetPosition(), len(r.confirmRepair.gaps)
 	status.IsRecovered, status.IsVoting = r.machine.IsRecovered() && !r.isHalted(), r.machine.IsVoting() && !r.isHalted()
+	status.HasUnmarkedLock = r.machine.HasUnmarkedLock()
 	if previous := r.GetStatus(); status != previous {
 		if status.IsVoting && !previous.IsVoting {
 			r.config.Logger.Info("voting", "height", status.Position.Height, "round", status.Position.Round)
