@@ -148,6 +148,9 @@ func (c *Client) SignDraft(ctx context.Context, draft *Draft, extraKeys ...*cryp
 	if draft.chainID != c.chainID {
 		return fmt.Errorf("draft is for chain %s, the client for chain %s", draft.chainID, c.chainID)
 	}
+	if err := c.chain.saved.checkDirectory(); err != nil {
+		return err
+	}
 	keys := slices.Clone(extraKeys)
 	for _, f := range c.firms {
 		keys = append(keys, f.PrivateKey)

@@ -156,10 +156,11 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 	return provenUses
 }
 
-// isFirstUse reports whether outcome, which uses the reference of transfer, decides its result. An action shares its
-// reference with the outcomes that follow from it, and the rows of a group share theirs.
+// isFirstUse reports whether outcome, which uses the reference of transfer, decides its result. An action shares its reference
+// with the outcomes that follow from it, and the rows of a posted group share theirs. So a row of a group decides only if it paid transfer.
 func isFirstUse(outcome *types.Outcome, transfer *types.Transfer) bool {
-	return outcome.Kind == types.ActionOutcome || (isOnlyAnswer(outcome) && (outcome.GroupSize == 0 || outcome.Transfer == *transfer))
+	return outcome.Kind == types.ActionOutcome ||
+		(outcome.Kind == types.TransferOutcome && (outcome.GroupSize == 0 || (outcome.Status == types.StatusSettled && outcome.Transfer == *transfer)))
 }
 
 func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvarov1.CheckReferencesRequest) (*indexAnswer, error) {

@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// maxResponseBytes bounds one message from a node.
-	maxResponseBytes = 64 << 20
 	// A node that failed, or sent an invalid proof, is avoided for at least this long.
 	failurePenalty      = time.Second
 	invalidProofPenalty = time.Minute
@@ -37,55 +35,6 @@ const (
 
 	tokenRenewalInterval = credential.RecommendedLifetime / 5
 )
-
-// NodeError is a node's refusal of a request or a batch. It is a claim, not a proof.
-type NodeError struct {
-	URL        string
-	Code       zuvarov1.ErrorCode
-	Message    string
-	RetryAfter time.Duration
-}
-
-func (e *NodeError) Error() string {
-	return fmt.Sprintf("node %s answered %s: %.300q", e.URL, strings.ToLower(strings.TrimPrefix(e.Code.String(), "ERROR_CODE_")), e.Message)
-}
-
-// Is makes ERROR_CODE_NOT_FOUND match ErrNotFound, and ERROR_CODE_UNAUTHORIZED_SIGNER match ErrUnauthorized.
-func (e *NodeError) Is(target error) bool {
-	return (target == ErrNotFound && e.Code == zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND) ||
-		(target == ErrUnauthorized && e.Code == zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER)
-}
-
-// permanentCodes blame the request, so repeating it cannot help unless the node is wrong.
-var permanentCodes = []zuvarov1.ErrorCode{
-	zuvarov1.ErrorCode_ERROR_CODE_INVALID_REQUEST, zuvarov1.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED,
-	zuvarov1.ErrorCode_ERROR_CODE_MALFORMED_BATCH, zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE,
-	zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED,
-	zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL, zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-	zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND, zuvarov1.ErrorCode_ERROR_CODE_INVALID_EVIDENCE, zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_DAMAGED,
-}
-
-// getErrorCode returns the code of a NodeError, and ERROR_CODE_UNSPECIFIED for any other error.
-func getErrorCode(err error) zuvarov1.ErrorCode {
-	if nodeError, isNodeError := errors.AsType[*NodeError](err); isNodeError {
-		return nodeError.Code
-	}
-	return zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED
-}
-
-func isPermanent(err error) bool { return slices.Contains(permanentCodes, getErrorCode(err)) }
-
-func lacksHistory(err error) bool {
-	return getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE
-}
-
-// getRetryDelay returns the delay that a node asked for, at least minimum and at most maxRetryDelay.
-func getRetryDelay(err error, minimum time.Duration) time.Duration {
-	if nodeError, isNodeError := errors.AsType[*NodeError](err); isNodeError {
-		minimum = max(minimum, nodeError.RetryAfter)
-	}
-	return min(minimum, maxRetryDelay)
-}
 
 // Services are the API clients of one node.
 type Services struct {
@@ -160,7 +109,11 @@ func (c meteredClient) Do(request *http.Request) (*http.Response, error) {
 		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { c.meter.addSocket(info.Conn) }}
 		request = request.WithContext(httptrace.WithClientTrace(request.Context(), trace))
 	}
-	return c.Client.Do(request)
+	response, err := c.Client.Do(request)
+	if err == nil {
+		limitResponseBody(request, response)
+	}
+	return response, err
 }
 
 func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node, error) {
@@ -192,26 +145,6 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 func isConfidential(endpointURL string) bool {
 	parsed, err := url.Parse(endpointURL)
 	return err == nil && (parsed.Scheme == "https" || strings.EqualFold(parsed.Hostname(), "localhost") || net.ParseIP(parsed.Hostname()).IsLoopback())
-}
-
-func (n *node) newError(detail *zuvarov1.Error) *NodeError {
-	return &NodeError{URL: n.URL, Code: detail.GetCode(), Message: detail.GetMessage(), RetryAfter: time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
-}
-
-// convertError turns the error of a call into a NodeError if the node sent one, and otherwise adds the URL.
-func (n *node) convertError(err error) error {
-	if getErrorCode(err) != zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED {
-		return err
-	}
-	if connectError, isConnectError := errors.AsType[*connect.Error](err); isConnectError {
-		for _, detail := range connectError.Details() {
-			value, _ := detail.Value() // An undecodable detail is nil, and skipped.
-			if nodeError, isNodeError := value.(*zuvarov1.Error); isNodeError {
-				return n.newError(nodeError)
-			}
-		}
-	}
-	return fmt.Errorf("node %s: %w", n.URL, err)
 }
 
 // addCredentials adds a read credential for each of keys to header.

@@ -104,8 +104,17 @@ func TestHTTPSProxyVariableIsUsed(t *testing.T) {
 		_, _ = io.Copy(downstream, upstream)
 	}))
 	t.Setenv("HTTPS_PROXY", proxy.URL)
+	plainProxy := httptest.NewUnstartedServer(http.NotFoundHandler())
+	plainProxy.Config.ConnState = func(net.Conn, http.ConnState) { t.Error("a request without TLS went through HTTP_PROXY") }
+	plainProxy.Start()
+	t.Setenv("HTTP_PROXY", plainProxy.URL)
 	f := newFixture(t, longWindow)
-	config := f.serveOverTLS(tls.VersionTLS13)
+	config := f.newConfig(0)
+	config.Endpoints[0].URL = strings.Replace(config.Endpoints[0].URL, "127.0.0.1", "LOCALHOST", 1)
+	if _, err := f.openClient(config, client.Options{}).GetStatus(t.Context(), config.Endpoints[0].URL); err != nil {
+		t.Error(err)
+	}
+	config = f.serveOverTLS(tls.VersionTLS13)
 	nodeAddress.Store(strings.TrimPrefix(config.Endpoints[0].URL, "https://"))
 	config.Endpoints[0].URL = "https://example.com" // The name in httptest's certificate.
 	if _, err := f.openClient(config, client.Options{}).GetStatus(t.Context(), config.Endpoints[0].URL); err != nil {

@@ -140,3 +140,13 @@ func TestRowWithTooManyLookalikesIsSignedAgainOnceTheyHaveLeftTheWindow(t *testi
 		t.Errorf("the row was signed %d times, expected 2", c.GetStatistics().SignatureCount)
 	}
 }
+
+func TestReceiptsOfOneOtherFirmProveAPaidGroup(t *testing.T) {
+	t.Parallel()
+	f, rows := newFixture(t, longWindow), newRows(0, "leg-", 3)
+	first := f.settle(f.newClient(0), rows...)
+	for _, node := range f.nodes[:3] {
+		node.kill()
+	}
+	f.requireSamePositions(first, f.settle(f.newClient(0), rows...))
+}

@@ -1,15 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -53,6 +56,11 @@ type savedBlocks struct {
 	loaded []*savedBlock
 	// commitRequests maps each commitRequestKey to a *commitRequest.
 	commitRequests sync.Map
+	logger         *slog.Logger
+	// readErr is constant. isWritable says that the latest write succeeded.
+	readErr    error
+	isWritable atomic.Bool
+	warning    sync.Once
 
 	// fileMutex orders the writes, and guards written.
 	fileMutex sync.Mutex
@@ -84,7 +92,7 @@ type commitRequest struct {
 
 // loadSavedBlocks reads the block files in directory, and deletes those that are damaged.
 func loadSavedBlocks(lifetime context.Context, directory string, chainID types.Hash, options Options) *savedBlocks {
-	saved := &savedBlocks{lifetime: lifetime, maxWait: options.Timeout / 2}
+	saved := &savedBlocks{lifetime: lifetime, maxWait: options.Timeout / 2, logger: options.Logger}
 	if directory == "" {
 		return saved
 	}
@@ -92,7 +100,10 @@ func loadSavedBlocks(lifetime context.Context, directory string, chainID types.H
 	saved.pathPrefix = filepath.Join(directory, namePrefix)
 	// A concurrent run can replace a listed file. Its successor is in the next listing.
 	for attemptCount, isComplete := 0, false; !isComplete && attemptCount < maxSavedBlocks; attemptCount++ {
-		entries, _ := os.ReadDir(directory)
+		entries, err := os.ReadDir(directory)
+		if !errors.Is(err, fs.ErrNotExist) {
+			saved.readErr = cmp.Or(saved.readErr, saved.reportError(err))
+		}
 		saved.loaded, isComplete = nil, true
 		for _, entry := range slices.Backward(entries) {
 			if !strings.HasPrefix(entry.Name(), namePrefix) || !strings.HasSuffix(entry.Name(), blockFileSuffix) {
@@ -100,8 +111,10 @@ func loadSavedBlocks(lifetime context.Context, directory string, chainID types.H
 			}
 			path := filepath.Join(directory, entry.Name())
 			data, err := os.ReadFile(path)
-			if err != nil {
-				isComplete = isComplete && !errors.Is(err, fs.ErrNotExist)
+			if errors.Is(err, fs.ErrNotExist) {
+				isComplete = false
+			} else if err != nil {
+				saved.readErr = cmp.Or(saved.readErr, saved.reportError(err))
 			} else if block, err := decodeBlockFile(data); err == nil && len(saved.loaded) < maxSavedBlocks {
 				block.path, saved.loaded = path, append(saved.loaded, block)
 			} else {
@@ -113,6 +126,32 @@ func loadSavedBlocks(lifetime context.Context, directory string, chainID types.H
 		}
 	}
 	return saved
+}
+
+// reportError returns err, which may be nil, with its remedy. It logs the first one.
+func (s *savedBlocks) reportError(err error) error {
+	if err != nil {
+		err = fmt.Errorf("state_directory in the client config must be readable and writable, or a rerun could pay again after a fork: %w", err)
+		s.warning.Do(func() { s.logger.Warn("the client accepts no payment while it cannot keep its state", "error", err) })
+	}
+	return err
+}
+
+func (s *savedBlocks) writeFile(path string, data []byte) error {
+	err := writeStateFile(path, data)
+	s.isWritable.Store(err == nil)
+	return s.reportError(err)
+}
+
+// checkDirectory fails if this run lacks a block of an earlier one, or cannot save its own.
+func (s *savedBlocks) checkDirectory() error {
+	if s.pathPrefix == "" || s.readErr != nil || s.isWritable.Load() {
+		return s.readErr
+	}
+	path := s.pathPrefix + "write-check"
+	err := s.writeFile(path, nil)
+	_ = os.Remove(path)
+	return err
 }
 
 func decodeBlockFile(data []byte) (*savedBlock, error) {
@@ -192,8 +231,7 @@ func (s *savedBlocks) saveScheduledBlocks() (lowerBlocks []*savedBlock, source *
 	return lowerBlocks, source
 }
 
-// saveBlockFile requires fileMutex. It ignores failures: the next run then compares the earlier files. It returns the
-// previous block of this run if its file remains.
+// saveBlockFile requires fileMutex. It returns the previous block of this run if its file remains.
 func (s *savedBlocks) saveBlockFile(block *provenBlock) (previous *savedBlock) {
 	proof, kind, lastHeight := block.AppendTo(nil), "commit", block.GetHeight()
 	if block.confirmation != nil {
@@ -205,7 +243,7 @@ func (s *savedBlocks) saveBlockFile(block *provenBlock) (previous *savedBlock) {
 	}
 	// The names sort by height.
 	path := fmt.Sprintf("%s%016d-%.16s-%s%s", s.pathPrefix, block.GetHeight(), block.Header.GetHash(), kind, blockFileSuffix)
-	if writeStateFile(path, data) != nil {
+	if s.writeFile(path, data) != nil {
 		return nil
 	}
 	for _, superseded := range block.supersededPaths {

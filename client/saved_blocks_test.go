@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -203,4 +204,25 @@ func TestNodeThatServesTheSavedBlockCannotHideAnotherBranch(t *testing.T) {
 		f.requireFork(err)
 	}
 	knownissue.ExpectFailure(t, "faulty-node-hides-branch-change", violation)
+}
+
+func TestClientPaysOnlyWhileItCanKeepItsState(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	config := f.newConfig(0)
+	config.StateDirectory = filepath.Join(t.TempDir(), "state")
+	first := f.openClient(config, client.Options{})
+	// Permissions would not stop root.
+	if err := os.WriteFile(config.StateDirectory, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]*client.Client{"unwritable": first, "unreadable": f.openClient(config, client.Options{})} {
+		if _, err := c.Settle(t.Context(), newRow(0, "a", 1)); err == nil || !strings.Contains(err.Error(), "state_directory") || f.getSubmissionCount() > 0 {
+			t.Errorf("%s: got error %v and %d submissions, expected a refusal", name, err, f.getSubmissionCount())
+		}
+	}
+	if err := os.Remove(config.StateDirectory); err != nil {
+		t.Fatal(err)
+	}
+	f.requireStatus(client.StatusSettled, f.settle(first, newRow(0, "a", 1))...)
 }

@@ -132,6 +132,9 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	if done == nil {
 		return errors.New("the done callback is nil")
 	}
+	if err := c.chain.saved.checkDirectory(); err != nil {
+		return err
+	}
 	e.done = done
 	if err := c.capacity.Acquire(ctx, int64(len(e.rows))); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"time"
 )
@@ -28,11 +29,11 @@ type transports struct{ http2, http1 *http.Transport }
 func newTransports(rootCAs *x509.CertPool) transports {
 	newTransport := func(maxConnections int) *http.Transport {
 		return &http.Transport{
-			Protocols: new(http.Protocols), Proxy: http.ProxyFromEnvironment, DisableCompression: true, TLSHandshakeTimeout: connectionTimeout,
+			Protocols: new(http.Protocols), Proxy: selectProxy, DisableCompression: true, TLSHandshakeTimeout: connectionTimeout,
 			DialContext:     (&net.Dialer{Timeout: connectionTimeout}).DialContext,
 			TLSClientConfig: &tls.Config{RootCAs: rootCAs, MinVersion: tls.VersionTLS13},
 			HTTP2:           &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
-			IdleConnTimeout: time.Minute, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections,
+			IdleConnTimeout: time.Minute, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, MaxResponseHeaderBytes: maxErrorBytes,
 		}
 	}
 	t := transports{http2: newTransport(maxNodeConnections), http1: newTransport(maxHTTP1Connections)}
@@ -47,6 +48,14 @@ func newTransports(rootCAs *x509.CertPool) transports {
 		return nil
 	}
 	return t
+}
+
+// selectProxy uses the environment's proxy only with TLS. Plain text is allowed only because it stays on loopback.
+func selectProxy(request *http.Request) (*url.URL, error) {
+	if request.URL.Scheme != "https" {
+		return nil, nil
+	}
+	return http.ProxyFromEnvironment(request)
 }
 
 func (t transports) closeConnections() {
