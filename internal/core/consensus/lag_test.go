@@ -43,7 +43,7 @@ func TestLateProposerCutsAnIntervalAfterItLearnedOfAParentFromTheFuture(t *testi
 	h := newFencedHarness(t)
 	h.clockLag = 2000
 	effects := h.commitBlocks(700*time.Millisecond, func() bool { return h.view.GetProposer(0) == h.self })
-	if expected := (consensus.BuildBlock{DueAt: h.now + 300*time.Millisecond}); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
+	if expected := (consensus.BuildBlock{DueAt: h.now + 300*time.Millisecond, EarliestAt: h.now}); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
 		build, _ := effect.(consensus.BuildBlock)
 		return build == expected
 	}) {
