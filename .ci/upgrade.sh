@@ -1,24 +1,14 @@
 #!/usr/bin/env bash
-# Takes a loaded devnet of each earlier release to protocol 3 by the steps in docs/runbooks.md, with the real binaries, and
-# runs programs from the docs of that release against the result. Needs Node.js. Without the git history, it fails, except under .ci/run, which lists it as skipped.
-# Usage: .ci/upgrade.sh [0.2.0|0.3.0 [PROTOCOL]] (default: both, and then 0.2.0 to protocol 2).
+# Takes a loaded devnet of release 0.4.0 to protocol 4 by the steps in docs/runbooks.md, with the real binaries, and
+# runs programs from the docs of that release against the result. Needs Node.js and the git history.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -rA RELEASE_COMMITS=([0.2.0]=2ffb498 [0.3.0]=52c5fe7)
-if (($# == 0)); then
-  bash .ci/upgrade.sh 0.2.0
-  bash .ci/upgrade.sh 0.3.0
-  exec bash .ci/upgrade.sh 0.2.0 2
-fi
-readonly RELEASE=$1 RELEASE_COMMIT=${RELEASE_COMMITS[$1]} MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
-readonly PROTOCOL=${2:-3} ADVICE="stop-for-upgrade protocol-3=HEIGHT"
+readonly RELEASE_COMMIT=026b7b8 MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
 if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
-  echo "SKIPPED: the upgrade from $RELEASE to protocol $PROTOCOL was NOT tested, because the git history lacks that release's commit $RELEASE_COMMIT." \
+  echo "The upgrade from 0.4.0 was NOT tested, because the git history lacks that release's commit $RELEASE_COMMIT." \
     "Use a full clone, or run: git fetch --unshallow" >&2
-  [[ -n ${SKIPPED_CHECKS_FILE:-} ]] || exit 1
-  echo "the upgrade from $RELEASE to protocol $PROTOCOL (no git history)" >>"$SKIPPED_CHECKS_FILE"
-  exit 0
+  exit 1
 fi
 
 work=$(mktemp -d)
@@ -89,16 +79,17 @@ get_status() { "$new" status --home "$devnet/nodes/$1"; }
 wait_until_ready() { wait_for_output "^200" fetch_text "$(get_operator_url "$1")/readyz"; }
 replace_binary() { "$new" devnet restart --dir "$devnet" "$@"; }
 
-expect_protocol() {
-  wait_for_output "Blocks are being committed" get_status "$1"
-  local protocol=3
-  [[ $output != *"protocol 2"* ]] || protocol=2
-  ((protocol == PROTOCOL)) || fail_check "$1 is not in protocol $PROTOCOL: $output"
-}
+start_supervised() { replace_binary --previous-binary "$old" "$@"; }
+check_node() { "$new" node check --home "$devnet/nodes/$1"; }
+read_log() { cat "$devnet/nodes/$1/node.log"; }
 
-start_follower() {
-  "$1" node --home follower >>follower.log 2>&1 &
-  follower_pid=$!
+# vote_for_stop UPGRADE HEIGHT
+vote_for_stop() {
+  "$old" governance propose --genesis "$genesis" --title "$1" --out "$1.json" --stop-for-upgrade "$1=$2" >/dev/null
+  for firm in firm00 firm01 firm02 firm03; do
+    "$old" governance sign "$1.json" --firm "$firm" --key "$devnet/keys/$firm.key" >/dev/null
+  done
+  run_online "$old" governance submit "$1.json" --firm firm00 >/dev/null
 }
 
 # write_payments FILE ROW... writes a payment file.
@@ -108,11 +99,10 @@ write_payments() { printf '%s\n' debit_account,credit_account,amount,asset,refer
 post_group() { run_online "$1" group post 101:201:5.00:USD 201:101:3.00:USD --deadline "$group_deadline" --reference "$2" --firm firm00; }
 get_group_id() { sed -n 's/^Group: *//p'; }
 
-echo "== 1. Build both releases, and the program in the SDK guide of $RELEASE against the new one"
+echo "== 1. Build both releases, and the program in the SDK guide of 0.4.0 against the new one"
 mkdir -p "$old_source/cmd/equivocate" "$work/program"
 git archive "$RELEASE_COMMIT" | tar -x -C "$old_source"
 cp internal/testkit/processtest/testdata/upgrade/equivocate.go "$old_source/cmd/equivocate/"
-[[ $RELEASE == 0.2.0 ]] || sed -i 's|internal/config|internal/node/config|' "$old_source/cmd/equivocate/equivocate.go"
 go -C "$old_source" build -trimpath -o "$work/old/" ./cmd/zuvaro ./cmd/equivocate
 go build -o "$work/new/" ./cmd/zuvaro
 get_guide_example() { awk -v number="$1" '/^```/ { is_inside = $0 == "```go" && ++count == number; next } is_inside' "$old_source/docs/sdk.md"; }
@@ -134,11 +124,11 @@ GO
 go build -o "$work/program/pay" "$work/program/main.go"
 cd "$work"
 
-echo "== 2. Give a $RELEASE chain history, an archive, receipts, evidence and posted groups"
+echo "== 2. Give a 0.4.0 chain history, an archive, receipts, evidence and posted groups"
 printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 v003,firm03,10 v004,firm04,3 v005,firm05,2 v006,firm06,1 >validators.csv
-"$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 40 \
+"$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 120 \
   --set consensus.snapshot_interval=10 --set index.statements=true --set archive.location=archive --set archive.segment_heights=10 \
-  --set archive.snapshot_interval_heights=20 >/dev/null
+  --set archive.snapshot_interval_heights=20 --set 'completed_upgrades=["protocol-4"]' >/dev/null
 { cat "$old_source/examples/payments/payments.csv" && echo 101,201,7.00,USD,000123,; } >payments.csv
 run_online "$old" transfer submit payments.csv --out first.csv --receipts old-receipts
 old/equivocate "$devnet" v006 >votes.json
@@ -146,69 +136,62 @@ run_online "$old" evidence submit --votes votes.json --out old-evidence
 group_deadline=$(date -u -d '1 hour' +%FT%TZ)
 pending_groups=("$(post_group "$old" Trade-1 | get_group_id)")
 run_online "$old" group approve "$(post_group "$old" Trade-2 | get_group_id)" --firm firm01 >/dev/null
-wait_for_height v000 25
+
+echo "== 3. The check finds the entry in completed_upgrades, with which 0.4.0 passes a first stop in protocol 3"
+expect_output 'PROBLEM: completed_upgrades has "protocol-4"' check_node v000
+passed_height=$(($(get_height v001) + 60))
+vote_for_stop protocol-4 "$passed_height"
+wait_for_height v000 $((passed_height + 3))
+for name in v000 v001 v002 v003 v004 v005; do
+  wait_for_height "$name" $((passed_height + 1))
+  check_node "$name" >check.log || fail_check "$name fails the check: $(cat check.log)"
+done
+
+echo "== 4. Alone, this release explains itself below the stop. With --previous-binary, the node votes"
+replace_binary v000
+wait_for_output "run release 0.4.0 .* protocol-4=HEIGHT" get_status v000
+for name in v000 v001 v004; do
+  start_supervised "$name"
+  wait_until_ready "$name"
+done
 follower_port=$(node -e 'const server = require("net").createServer().listen(0, "127.0.0.2", () => { console.log(`${server.address().port}`); server.close() })')
 "$old" follower init --home follower --genesis "$genesis" --accounts-file "$devnet/accounts.bin" --node-key "$devnet/auditor.key" \
   --set "peer.listen_address=127.0.0.2:$follower_port" --set "api.listen_address=127.0.0.3:$follower_port" \
   --set "metrics.listen_address=127.0.0.4:$follower_port" >/dev/null
-start_follower "$old"
-wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/readyz"
+wait_for_height v000 125 # A snapshot must be 100 heights ahead.
+"$new" node --home follower --previous-binary "$old" >>follower.log 2>&1 &
+follower_pid=$!
+wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/servingz"
+expect_output "installed a snapshot" sed '/changing to the previous release/q' follower.log
 
-if [[ $RELEASE == 0.2.0 ]]; then
-  echo "== 3. The new binary explains itself before the vote, builds its index, and harms nothing"
-  replace_binary v000
-  wait_for_output "the index is complete" cat "$devnet/nodes/v000/node.log"
-  expect_output "$ADVICE" cat "$devnet/nodes/v000/node.log"
-  wait_for_output "$ADVICE" get_status v000
-  wait_for_output "^503 .*$ADVICE" fetch_text "$(get_operator_url v000)/readyz"
-  "$old" devnet restart --dir "$devnet" v000
-  wait_until_ready v000
-  ! grep -E "rebuilding the index|unusable snapshot|no signer record|level=ERROR" "$devnet/nodes/v000/node.log" || fail_check "0.2.0 could not read all its files"
-  replaced_at_stop=(v000 v001 v002 v004 v006)
-else
-  echo "== 3. Half of the power runs the new binary beside the old one"
-  for name in v000 v001 v004; do
-    replace_binary "$name"
-    wait_until_ready "$name"
-  done
-  wait_for_output "NOTICE: .*$ADVICE" get_status v000
-  replaced_at_stop=(v002 v006)
-fi
-
-echo "== 4. Vote under load, while v005 is down"
-"$old" devnet kill --dir "$devnet" v005
+echo "== 5. Vote under load. Nodes of 0.4.0 reach the stop from upgraded peers alone, and the chain waits for a quorum"
+"$old" devnet kill --dir "$devnet" v005 v006
 run_load &
 load_pid=$!
-stop_height=$(($(get_height v001) + 70))
-"$old" governance propose --genesis "$genesis" --title upgrade --out proposal.json --stop-for-upgrade "protocol-$PROTOCOL=$stop_height" >/dev/null
-for firm in firm00 firm01 firm02 firm03; do
-  "$old" governance sign proposal.json --firm "$firm" --key "$devnet/keys/$firm.key" --out "vote-$firm.json" >/dev/null
-done
-run_online "$old" governance submit vote-*.json --firm firm00 >/dev/null
+stop_height=$(($(get_height v001) + 100))
+vote_for_stop protocol-4-again "$stop_height"
 write_payments absent.csv 601,401,2.00,USD,000456
 run_online "$old" transfer submit absent.csv --out absent-first.csv >/dev/null
-wait_for_height v001 $((stop_height - 25))
 sed 's/INV-/late-/; s/FX-77-/late-/; s/000123/Late/' payments.csv >late.csv # Its references stay in the window across the stop.
 run_online "$old" transfer submit late.csv --out late-first.csv >/dev/null
 pending_groups+=("$(post_group "$old" Trade-3 | get_group_id)")
-wait_for_height v001 $((stop_height - 1))
 balance=$(run_online "$old" account get 101 --json | grep '"balance"')
-
-echo "== 5. Replace the binaries at height $stop_height, except that of v003, whose operator only declares the upgrade"
-wait_for_height v003 $((stop_height - 1))
-((PROTOCOL == 2)) || sed -i '1i completed_upgrades = ["protocol-3"]' "$devnet/nodes/v003/config.toml"
-"$old" devnet restart --dir "$devnet" v003
-if [[ $RELEASE == 0.3.0 ]]; then
-  # v003 completes a quorum for ending rounds, but votes for no block of the new release, nor that release for its blocks.
-  wait_for_output "entered round.* height=$stop_height round=[3-9] " cat "$devnet/nodes/v000/node.log"
-  wait_for_output "stopped for protocol 3" get_status v000
-fi
+"$old" devnet kill --dir "$devnet" v003
+for name in v000 v001 v004; do wait_for_output "^503 .*upgrading" fetch_text "$(get_operator_url "$name")/readyz"; done
+"$old" devnet kill --dir "$devnet" v002
+"$old" devnet wipe --dir "$devnet" v005
+"$old" devnet restart --dir "$devnet" v003 v005
+for name in v003 v005; do wait_for_output 'must list ."protocol-4-again"' get_status "$name"; done
+expect_output "installed a snapshot" read_log v005
+wait_for_output "v003 .not upgraded" get_status v000
 (($(get_height v001) + 0 < stop_height)) || fail_check "the chain has passed its stop without an upgraded quorum"
-replace_binary "${replaced_at_stop[@]}"
+replace_binary v002
 wait_for_height v000 $((stop_height + 2))
 touch stop-load
-expect_protocol v000
-replace_binary v005
+for name in v003 v005; do (($(get_height "$name") + 0 < stop_height)) || fail_check "0.4.0 has passed the stop on $name"; done
+"$new" devnet kill --dir "$devnet" v005
+mv "$devnet/nodes/v005/node.log" v005-before.log
+start_supervised v005
 
 echo "== 6. Nothing is lost, and nothing is paid twice"
 expect_repeats() {
@@ -249,37 +232,28 @@ expect_output "^firm06 .* frozen" run_online "$new" governance status
 expect_output "culprits_named" "$new" verify --genesis "$genesis" old-evidence/*.json --json
 cp old-receipts/* new-receipts/
 "$new" verify --genesis "$genesis" old-receipts >/dev/null
+sed 's/INV-/new-/; s/FX-77-/new-/; s/000123/New/' payments.csv >new.csv
+for _ in 1 2; do run_online "$new" transfer submit new.csv --receipts new-receipts >/dev/null; done
+expect_output '"balance": "963823.00"' run_online "$new" account get 101 --json
 "$new" verify --genesis "$genesis" new-receipts | tail -n 3
-[[ ! -e $devnet/nodes/v000/data/index/pebble ]] || fail_check "the old index was not deleted"
 
 echo "== 7. The late nodes catch up across the upgrade, and a wiped one installs a snapshot"
-(($(get_height v003) + 0 < stop_height)) || fail_check "$RELEASE has passed the stop"
 "$new" devnet kill --dir "$devnet" v003 v004
 mv "$devnet/nodes/v003/node.log" v003-before.log
 "$new" devnet wipe --dir "$devnet" v004
-wait_for_height v000 120 # A snapshot must be 100 heights ahead.
 replace_binary v003 v004
 height=$(get_height v000)
 for name in v003 v004 v005; do
   wait_for_height "$name" $((height + 5))
   wait_until_ready "$name"
-  expect_protocol "$name"
   wait_for_output '"status":"settled".*"is_repeat":(true|false)' pay_from_nodejs "${name#v00}" "via-$name"
 done
 expect_output "installed a snapshot" cat "$devnet/nodes/v004/node.log"
-kill "$follower_pid" 2>/dev/null || true # It may have halted at the stop.
-wait "$follower_pid" || true
-start_follower "$new"
 compare_follower_height() { fetch_text "http://127.0.0.4:$follower_port/metrics" | awk -v height="$1" '$1 == "zuvaro_height" && $2 >= height { print "reached" }'; }
 wait_for_output reached compare_follower_height "$height"
 wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/readyz"
 
-echo "== 8. Programs from the docs of $RELEASE work"
-if [[ $RELEASE == 0.3.0 ]]; then
-  write_payments after.csv 101,201,1.00,USD,after
-  run_online "$old" transfer submit after.csv --receipts after-receipts >/dev/null
-  "$old" verify --genesis "$genesis" after-receipts >/dev/null
-fi
+echo "== 8. Programs from the docs of 0.4.0 work"
 expect_output "is paid: true" program/pay
 expect_output '"is_repeat":true' pay_from_nodejs 0 via-v004
 expect_output '"verdict": "valid"' "$new" verify --genesis "$genesis" nodejs.json --json

@@ -79,7 +79,6 @@ func (s *Syncer) handleStatus(sender *peer, status *statusResponse) {
 	}
 	sender.claimedTip, sender.unverifiedTip = status.tipCommit.Height, status.tipCommit
 	sender.snapshotHeight, sender.snapshotBytes = status.snapshotHeight, status.snapshotBytes
-	s.recordSurveyedTip(sender)
 	if status.tipCommit.Height <= s.getTip() {
 		s.compareLowerTip(sender, status.tipCommit)
 	}

@@ -58,8 +58,7 @@ type Config struct {
 	// ApplyBlock validates, executes and stores the block after the tip. The certificate is verified
 	// under the set of the node's own context, which the block's header may not name. If the height is committed already, the result is ignored.
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))
-	// AdoptProtocol precedes ApplyBlock at a height that View.IsLeavingProtocol1, with the certified context after that height,
-	// or with only the height and version of that context as the result of a survey.
+	// AdoptProtocol precedes ApplyBlock at a height that View.IsLeavingProtocol1, with the certified context after that height.
 	AdoptProtocol func(nextContext types.Context)
 	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable. It first
 	// passes the node's context to checkTip, in the same step, and fails if that does.
@@ -106,7 +105,6 @@ type Syncer struct {
 	peers        peerTable
 	discovery    discoveryState
 	catchUp      catchUpState
-	stopSurvey   stopSurvey
 	stateSync    stateSyncState
 	backfill     backfillState
 	history      historyState
@@ -210,6 +208,5 @@ func (s *Syncer) sendMessage(recipient *peer, outgoing message) {
 func (s *Syncer) advanceSync() {
 	s.advanceEpochProofs()
 	s.advanceStateSync()
-	s.advanceStopSurvey()
 	s.advanceCatchUp()
 }

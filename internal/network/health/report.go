@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -69,14 +70,6 @@ type MissingFirm struct {
 	Validators []string `json:"validators"`
 }
 
-// Protocol1Advice tells the operator of a node that is still in protocol 1 what to do.
-const Protocol1Advice = "This node's chain is in protocol 1, in which this release neither votes nor admits batches. " +
-	"If the other nodes have upgraded, it catches up by itself. Otherwise start release 0.2.0 on this directory again, " +
-	"vote for --stop-for-upgrade " + types.Protocol3Upgrade + "=HEIGHT, and install this release once the chain has stopped; see docs/runbooks.md."
-
-const protocol2Advice = "The chain is still in protocol 2, which lacks the fixes of protocol 3. Once all nodes run this release, " +
-	"vote for --stop-for-upgrade " + types.Protocol3Upgrade + "=HEIGHT; see docs/runbooks.md."
-
 // Observation is the input of Diagnose.
 type Observation struct {
 	Name     string
@@ -93,11 +86,12 @@ type Observation struct {
 	MissingUpgrades []string
 	// FirmsWithoutReferenceFiles are the indexed firms of a successor chain whose earlier references this node cannot check.
 	FirmsWithoutReferenceFiles []string
-	// IsInProtocol1 says that the node's chain has not reached the upgrade to protocol 2.
-	IsInProtocol1 bool
-	// IsInProtocol2 says the same of protocol 3. Protocol3Height is then the height of that stop, or 0 if none is ahead.
-	IsInProtocol2   bool
-	Protocol3Height types.Height
+	// IsOriginAmbiguous says that the genesis does not show whether the chain is a successor.
+	IsOriginAmbiguous bool
+	// OldProtocol is the node's protocol while it is below the stop for types.Protocol4, and otherwise 0.
+	OldProtocol types.ProtocolVersion
+	// HasUnmarkedLock says that the node is at that stop, and has locked a block without the upgrade marker.
+	HasUnmarkedLock bool
 	Validators      *types.ValidatorSet
 	PassedOverFirms []schedule.PassedOverFirm
 	OmissionCounts  map[string]int
@@ -145,7 +139,7 @@ func Diagnose(observation Observation) *Report {
 	report.countVotingPower(o, networkHeight)
 	report.Verdict, report.Explanation = report.explainVerdict(o, networkHeight)
 	report.addAlarms(o)
-	report.addNotices(o, networkHeight)
+	report.addNotices(o)
 	return report
 }
 
@@ -245,15 +239,17 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 		return NodeProblem, fmt.Sprintf("The network is at height %d, on a branch that does not continue this node's chain. "+
 			"This node does not catch up. Keep its data, and see docs/runbooks.md.", networkHeight)
 	case o.IsStopped:
-		return NodeProblem, "The firms voted to stop the chain for an upgrade that this node lacks. Install the new version and restart this node. " +
+		return NodeProblem, stoppedPrefix + "Install the new version and restart this node. " +
 			fmt.Sprintf("Its completed_upgrades must list %q.", o.MissingUpgrades)
 	case o.State.Height+MaxLag < networkHeight && o.LacksHistoryProof:
-		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It fetches every block, because no peer has proved "+
+		return NodeProblem, fmt.Sprintf(behindPrefix+"the network is at height %d. It fetches every block, because no peer has proved "+
 			"that its snapshot extends this node's chain. If its height does not rise, the peers lack those blocks or are on another branch.", networkHeight)
 	case o.State.Height+MaxLag < networkHeight:
-		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
-	case o.IsInProtocol1:
-		return NodeProblem, Protocol1Advice
+		return NodeProblem, fmt.Sprintf(behindPrefix+"the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
+	case o.OldProtocol != 0:
+		return NodeProblem, GetUpgradeAdvice(o.OldProtocol)
+	case o.HasUnmarkedLock:
+		return NodeProblem, unmarkedLockAdvice
 	case !o.IsStalled:
 		return Settling, "Blocks are being committed."
 	case o.isRefused():
@@ -262,10 +258,6 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 	case 3*r.AnsweringPower < r.TotalPower || len(o.Answers) == 0:
 		return NodeProblem, "This node is cut off: it hears too few validators to know the state of the network. " +
 			"Check its links and firewall. If other firms' nodes say the same, most of the network is down."
-	case o.Protocol3Height == o.State.Height+1 && o.Validators.IsQuorum(r.VotingPower):
-		// Release 0.3.0 answers that it can vote, also at a stop.
-		return NetworkStalled, "The chain has stopped for protocol 3, and resumes when more than two thirds of the power run this release. " +
-			"A node of release 0.3.0 is counted below as able to vote, although it is not."
 	case !o.Validators.IsQuorum(r.AnsweringPower):
 		return NetworkStalled, "There is no quorum: the validators that give no answer are down or cut off. Settlement resumes by itself when they return."
 	case !o.Validators.IsQuorum(r.VotingPower):
@@ -298,12 +290,7 @@ func (o *Observation) explainMissingVotes() string {
 	}
 }
 
-func (r *Report) addNotices(o *Observation, networkHeight types.Height) {
-	if o.Protocol3Height > 0 {
-		r.Notices = append(r.Notices, fmt.Sprintf("The chain moves from protocol 2 to protocol 3 at height %d, where nodes of earlier releases stop.", o.Protocol3Height))
-	} else if o.IsInProtocol2 && o.State.Height+MaxLag >= networkHeight {
-		r.Notices = append(r.Notices, protocol2Advice)
-	}
+func (r *Report) addNotices(o *Observation) {
 	if o.IsOutsideSet {
 		r.Notices = append(r.Notices, "This node has a validator key, but is not in the current validator set.")
 	}
@@ -334,8 +321,10 @@ func (r *Report) addAlarms(o *Observation) {
 		{o.LacksValidatorKey, "This node is a validator, but cannot vote: validator_key_file is not set, or is not the key in the validator set."},
 		{o.IsIndexIncomplete && !o.IsIndexClosed, "This node's index is incomplete, and payments need complete ones. Stop no other node until this one has read its history."},
 		{o.IsIndexClosed, "The index cannot be opened, so this node answers no reference check or statement. Its log has the cause; check the disk of data/index."},
-		{len(o.FirmsWithoutReferenceFiles) > 0, "This node lacks usable .references or .lookalikes files of " + strings.Join(o.FirmsWithoutReferenceFiles, ", ") +
-			", so in protocol 3 it attests no row of theirs. Put the files beside the genesis file, and restart."},
+		{len(o.FirmsWithoutReferenceFiles) > 0 && o.IsOriginAmbiguous && o.OldProtocol == 0, "This node attests no row of " +
+			strings.Join(o.FirmsWithoutReferenceFiles, ", ") + ", because " + referencefile.ErrOriginUndeclared.Error() + ". Then restart."},
+		{len(o.FirmsWithoutReferenceFiles) > 0 && !o.IsOriginAmbiguous, "This node lacks usable .references or .lookalikes files of " + strings.Join(o.FirmsWithoutReferenceFiles, ", ") +
+			", so it attests no row of theirs. Put the files beside the genesis file, and restart."},
 		{o.HasForeignArchive, "The archive has blocks of another branch, so this node neither prunes nor replaces them. Move the archive aside, or the objects that its log names."},
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
@@ -31,7 +32,13 @@ func (n *node) isStalled() bool {
 	return time.Since(commitTime) > max(minStallTime, stallIntervalCount*n.replica.State.GetView().Parameters.GetBlockInterval())
 }
 
-func (n *node) isInProtocol1() bool { return n.replica.State.GetView().Protocol == types.Protocol1 }
+// getOldProtocol returns health.Observation.OldProtocol.
+func (n *node) getOldProtocol() types.ProtocolVersion {
+	if view := n.replica.State.GetView(); view.Protocol < types.ProtocolVersion(types.GenesisVersion) && !view.IsProtocol4Due {
+		return view.Protocol
+	}
+	return 0
+}
 
 // checkReadiness returns why this node cannot settle a batch soon, or nil.
 func (n *node) checkReadiness() error {
@@ -41,8 +48,10 @@ func (n *node) checkReadiness() error {
 		return status.HaltCause
 	case n.isCatchingUp():
 		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, n.replica.Syncer.GetTarget())
-	case n.isInProtocol1():
-		return fmt.Errorf("not upgraded: %s", health.Protocol1Advice)
+	case n.getOldProtocol() != 0:
+		return fmt.Errorf("not upgraded: %s", health.GetUpgradeAdvice(n.getOldProtocol()))
+	case n.replica.State.GetView().IsProtocol4Due:
+		return errors.New("upgrading: the block that starts protocol 4 is not committed yet")
 	case !status.IsRecovered:
 		return errors.New("recovering: the restart fence is not complete")
 	default:
@@ -93,7 +102,7 @@ func (n *node) getHealthState() health.State {
 	switch {
 	case n.home.ValidatorKey == nil || n.lacksValidatorKey():
 		state.Obstacle = health.MissingKey
-	case view.IsStopped || n.isInProtocol1():
+	case view.IsStopped || n.getOldProtocol() != 0:
 		state.Obstacle = health.MissingUpgrade
 	case !status.HasSignerRecord:
 		state.Obstacle = health.MissingSignerRecord
@@ -152,19 +161,17 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
 		BlockAge: time.Since(view.Context.ParentTime.ToTime()), IsStalled: n.isStalled(), IsStopped: view.IsStopped,
 		MaxClockDrift: time.Duration(view.Parameters.MaxClockDriftMs) * time.Millisecond,
-		Validators:    view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
+		Validators:    view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, OldProtocol: n.getOldProtocol(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
-	observation.IsInProtocol2, observation.MissingUpgrades = view.Protocol == types.Protocol2, n.replica.State.ListMissingUpgrades(view.GetHeight(), n.home.Config.CompletedUpgrades)
-	if directory, _ := n.replica.State.GetDirectory(); observation.IsInProtocol2 && directory.Stop.Upgrade == types.Protocol3Upgrade && directory.Stop.Height >= view.GetHeight() {
-		observation.Protocol3Height = directory.Stop.Height
-	}
-	observation.FirmsWithoutReferenceFiles = n.listFirmsWithoutReferenceFiles()
+	observation.MissingUpgrades = n.replica.State.ListMissingUpgrades(view.GetHeight(), n.home.Config.CompletedUpgrades)
+	observation.FirmsWithoutReferenceFiles, observation.IsOriginAmbiguous = n.listFirmsWithoutReferenceFiles(), referencefile.IsOriginAmbiguous(n.home.Genesis)
 	for _, validator := range view.Validators.GetValidators() {
 		if n.network.IsRefusedBy(validator.NodeKey) {
 			observation.RefusingPower += validator.Power
 		}
 	}
+	observation.HasUnmarkedLock = status.HasUnmarkedLock
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.IsIndexIncomplete = n.checkIndex() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()

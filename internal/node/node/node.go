@@ -174,8 +174,8 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		n.options.OnStart(n.replica)
 	}
 	n.logger.Info("started", "height", n.replica.State.GetView().GetHeight(), "chain_id", n.replica.State.GetView().ChainID)
-	if n.isInProtocol1() {
-		n.logger.Warn(health.Protocol1Advice)
+	if protocol := n.getOldProtocol(); protocol != 0 {
+		n.logger.Warn(health.GetUpgradeAdvice(protocol))
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { n.network.Run(groupContext); return nil })

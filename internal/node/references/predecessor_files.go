@@ -28,10 +28,10 @@ func NewPredecessorFiles(genesis *types.Genesis) PredecessorFiles {
 func (f PredecessorFiles) LoadFiles(genesis *types.Genesis, directory string, isIndexed func(types.FirmID) bool, logger *slog.Logger) {
 	for id, entry := range f {
 		firm := &genesis.Firms[id]
-		if entry.Load() != nil || (!isIndexed(id) && referencefile.HasFiles(genesis)) { // Otherwise the files are optional, and only a load shows that.
+		if entry.Load() != nil || (!isIndexed(id) && referencefile.HasFiles(genesis)) { // Otherwise the chain may need no files, and only a load shows that.
 			continue
 		}
-		file, err := referencefile.Load(directory, genesis, firm)
+		file, err := referencefile.LoadForNode(directory, genesis, firm)
 		if err == nil {
 			entry.Store(&file)
 			err = file.CheckCoverage()

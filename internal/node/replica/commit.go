@@ -90,12 +90,8 @@ func (r *Replica) tryCommit() {
 	if decision == nil || r.height.results[decision.PayloadHash] == nil || r.isHalted() {
 		return
 	}
-	// The certificate may be that of a quorum which passed this stop in protocol 1.
+	// The certificate may be that of a quorum which passed this stop in protocol 1. Catch-up finds out.
 	if r.view.IsLeavingProtocol1() && !r.height.isProtocolAdopted {
-		if !r.height.isStopSurveyed {
-			r.height.isStopSurveyed = true
-			r.Syncer.SurveyStop(r.view.GetHeight())
-		}
 		return
 	}
 	result := r.height.results[decision.PayloadHash]

@@ -11,7 +11,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// evidenceDirectoryName is a directory that the start of every release creates, and no restore does.
 const evidenceDirectoryName = "evidence"
 
 // openEvidence opens the evidence layer, and directs to it what the syncer's search for a fork will find.

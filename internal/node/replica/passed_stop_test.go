@@ -7,8 +7,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -35,14 +33,17 @@ func startClusterAboveAStop(t *testing.T) *testCluster {
 	return cluster
 }
 
-func TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName(t *testing.T) {
+// A node's data does not show whether it has executed the heights above a stop, or a restore has written them.
+func TestNodeAboveAnUndeclaredStopIsStopped(t *testing.T) {
 	cluster := startClusterAboveAStop(t)
 	cluster.cutPower(0, 1, 2)
-	for index := range 3 {
-		cluster.nodes[index].completedUpgrades = nil
-		cluster.start(index)
+	for index, isFollower := range []bool{false, true} {
+		node := cluster.nodes[index]
+		node.completedUpgrades, node.isFollower = nil, isFollower
+		if cluster.start(index); !node.replica.State.GetView().IsStopped {
+			t.Errorf("with isFollower %v, the node runs above the stop without upgrade v2", isFollower)
+		}
 	}
-	cluster.settleTransfer(0, time.Minute)
 }
 
 func TestStopThatStateSyncHasSkippedOutlastsARestart(t *testing.T) {
@@ -59,19 +60,6 @@ func TestStopThatStateSyncHasSkippedOutlastsARestart(t *testing.T) {
 		if isStopped := node.replica.State.GetView().IsStopped; getHeight() <= testStopHeight || isStopped != (completedUpgrades == nil) {
 			t.Fatalf("with the upgrades %v, IsStopped is %v at height %d", completedUpgrades, isStopped, getHeight())
 		}
-	}
-}
-
-func TestFollowerAboveAStopNeedsNoRecordToRestart(t *testing.T) {
-	cluster := startClusterAboveAStop(t)
-	node := cluster.nodes[0]
-	cluster.cutPower(0)
-	node.changeStore(t, func(blockStore *store.Store) error {
-		return blockStore.AppendVotingState(consensus.NewVotingState().Encode())
-	})
-	node.completedUpgrades, node.isFollower = nil, true
-	if cluster.start(0); node.replica.State.GetView().IsStopped {
-		t.Fatal("a follower that has run above the stop is stopped")
 	}
 }
 

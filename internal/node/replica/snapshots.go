@@ -122,9 +122,8 @@ func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, check
 			done(err)
 			return
 		}
-		if err := r.markSkippedStop(state); r.haltOnError(err) || r.haltOnError(r.Store.ResetTip(commit)) ||
-			r.haltOnError(r.Store.SaveSnapshot(height, state.CaptureSnapshot())) {
-			done(errors.Join(err, r.counters.HaltCause))
+		if r.haltOnError(r.Store.ResetTip(commit)) || r.haltOnError(r.Store.SaveSnapshot(height, state.CaptureSnapshot())) {
+			done(r.counters.HaltCause)
 			return
 		}
 		r.State.Replace(state)

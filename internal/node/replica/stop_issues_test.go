@@ -3,13 +3,13 @@ package replica_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
@@ -17,7 +17,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -71,6 +70,43 @@ func testRestoreAboveAStop(t *testing.T, isFollower bool) {
 	node.completedUpgrades = []string{"v2"}
 	cluster.start(3)
 	cluster.waitUntil(time.Minute, "the upgraded validator does not vote", isVoting)
+}
+
+// findPassedStopAfterRestore restores a follower as an earlier release does, and returns an error if it then runs above the stop.
+// The restore imports blockCount blocks after its last sync.
+func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool, blockCount types.Height) error {
+	cluster := startClusterAboveAStop(t)
+	source, node := cluster.nodes[0].replica, cluster.nodes[3]
+	if isDirectoryNew {
+		node.disk = crashfs.New()
+	}
+	tip := source.State.GetView().GetHeight() - 1
+	// The restore of an earlier release stores a snapshot and its tip.
+	node.changeStore(t, func(blockStore *store.Store) error {
+		err := errors.Join(blockStore.ResetTip(*chaintest.Must(source.Store.ReadCommit(tip - blockCount))), blockStore.Sync())
+		for height := tip - blockCount + 1; height <= tip; height++ {
+			committed := chaintest.Must(source.Store.ReadCommitted(height))
+			err = errors.Join(err, blockStore.AppendBlock(committed.Block), blockStore.AppendCommit(committed.Commit))
+		}
+		return errors.Join(err, blockStore.SaveSnapshot(tip, source.State.CaptureSnapshot()))
+	})
+	node.expectedHalt, node.isFollower = chain.ErrInvalidBlock, true
+	if cluster.start(3); node.replica.State.GetView().GetHeight() != tip+1 {
+		t.Fatalf("the follower starts at height %d, expected %d", node.replica.State.GetView().GetHeight(), tip+1)
+	}
+	cluster.cutPower(3) // The second start finds the files of the first.
+	if cluster.start(3); cluster.scheduler.RunUntil(time.Minute, func() bool { return node.confirmed > tip+1 }) {
+		return fmt.Errorf("a follower without upgrade v2 has executed height %d, above the stop at %d", node.confirmed, testStopHeight)
+	}
+	return nil
+}
+
+func TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop(t *testing.T) {
+	for blockCount := range types.Height(3) {
+		if err := errors.Join(findPassedStopAfterRestore(t, false, blockCount), findPassedStopAfterRestore(t, true, blockCount)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 const protocol2StopHeight = 3
@@ -127,12 +163,6 @@ func TestLastBlockAtAProtocol2StopIsNotExecutedInAnotherProtocol(t *testing.T) {
 	}
 }
 
-func TestChainThatHasJustPassedTheProtocol2StopGetsItsQuorumFromALateValidator(t *testing.T) {
-	cluster := startAboveProtocol2Stop(t, types.ContextVersion2, protocol2StopHeight)
-	cluster.cutPower(0)
-	cluster.waitUntil(time.Minute, "no later block is confirmed", func() bool { return cluster.nodes[3].confirmed > protocol2StopHeight })
-}
-
 // startBelowALyingSource returns a chain at tip that has passed the stop in protocol 1. Validator 3 has heard only from validator 0,
 // which serves the certified block of the stop as its last one, with a false next context.
 func startBelowALyingSource(t *testing.T, tip int) *testCluster {
@@ -164,21 +194,22 @@ func TestLyingSourceDoesNotSelectProtocol2AtAStopThatIsTheLastHeight(t *testing.
 	}
 }
 
-// Without the sync channel, validator 3 gets the block and its certificate from consensus, as a faulty validator could supply them.
-func TestConsensusCommitsAProtocol2StopOnlyAfterTheSurvey(t *testing.T) {
+func TestLyingSourceBeforeAQuorumStoresTheStopDoesNotSelectProtocol2(t *testing.T) {
+	const tip = 5
 	cluster := newStoppedCluster(t, types.Protocol1)
-	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion1, protocol2StopHeight-1, cluster.nodes)
-	isolated := chaintest.GetNodeKey(modelscheme.Key(3)).GetPublicKey()
-	cluster.network.Intercept = func(message *simnet.Message) bool {
-		return message.Channel != transport.Sync || message.To.ID != isolated
-	}
-	for index := range cluster.nodes {
+	// Validator 0 serves the certified block with a false next context, and validator 1 has not stored that block yet.
+	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion2, protocol2StopHeight, cluster.nodes[:1])
+	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion1, protocol2StopHeight-1, cluster.nodes[1:2])
+	node := cluster.nodes[3]
+	for _, index := range []int{0, 1, 3} {
 		cluster.start(index)
 	}
-	cluster.waitUntil(time.Minute, "the chain does not pass the stop", func() bool { return cluster.nodes[0].confirmed > protocol2StopHeight })
-	if height := cluster.nodes[3].replica.State.GetView().GetHeight(); height != protocol2StopHeight {
-		t.Fatalf("validator 3 is at height %d without a survey, expected %d", height, protocol2StopHeight)
-	}
-	cluster.network.Intercept = nil
-	cluster.waitUntil(time.Minute, "validator 3 does not pass the stop", func() bool { return cluster.nodes[3].confirmed > protocol2StopHeight })
+	getHeight := func() types.Height { return node.replica.State.GetView().GetHeight() }
+	cluster.scheduler.RunUntil(10*time.Second, func() bool { return getHeight() > protocol2StopHeight })
+
+	// Validator 2 serves the chain that the quorum then continues in protocol 1.
+	cluster.cutPower(0, 1)
+	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion1, tip, cluster.nodes[2:3])
+	cluster.start(2)
+	cluster.waitUntil(time.Minute, "catch-up ends below the tip", func() bool { return getHeight() > tip })
 }

@@ -57,9 +57,6 @@ func Restore(ctx context.Context, source Source, blockStore *store.Store, retain
 	if err := opened.checkContinuesStore(ctx, blockStore); err != nil {
 		return RestoreReport{}, err
 	}
-	if err := blockStore.MarkSkippedStop(); err != nil {
-		return RestoreReport{}, err
-	}
 	for _, proof := range opened.lightClient.GetEpochProofs() {
 		if err := blockStore.AppendEpochProof(proof); err != nil {
 			return RestoreReport{}, err

@@ -72,12 +72,6 @@ func (f Framing) parseHeader(data []byte, offset int64) (header Header, isValid 
 	}, true
 }
 
-// ParseSyncedSize returns Header.SyncedSize of the record that starts data, which was read at offset.
-func (f Framing) ParseSyncedSize(data []byte, offset int64) (syncedSize int64, isValid bool) {
-	header, isValid := f.parseHeader(data, offset)
-	return header.SyncedSize, isValid
-}
-
 // ParseRecord returns the payload of data if that is exactly one intact record of kind, written at offset.
 func (f Framing) ParseRecord(data []byte, offset int64, kind Kind) (payload []byte, isValid bool) {
 	header, isValid := f.parseHeader(data, offset)

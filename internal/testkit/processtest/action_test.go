@@ -51,7 +51,7 @@ func TestProposalsLoseNoVoteAndNoStop(t *testing.T) {
 	expectText(t, c.runOnline(2, "governance submit %s %s --firm firm00", genuine, forged), genuine, forged)
 	expectText(t, runCommand(t, 2, "governance sign %s --firm firm00 --key %s", genuine, c.getKeyPath("firm03")), "with another key")
 
-	expectText(t, c.submitProposal(1, "--stop-for-upgrade protocol-2=1000000", voters...), "runs protocol 2 already")
+	expectText(t, c.submitProposal(1, "--stop-for-upgrade protocol-2=1000000", voters...), "so it would not stop for")
 	c.submitProposal(0, "--stop-for-upgrade v2=1000000", voters...)
 	for _, stop := range []string{"v3=2000000", "v3=0"} {
 		expectText(t, c.submitProposal(1, "--stop-for-upgrade "+stop, voters...), `would cancel that of "v2"`)

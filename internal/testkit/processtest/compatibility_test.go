@@ -136,6 +136,11 @@ func (f formatFixture) checkOfflineFiles() {
 
 // checkExport reads every height of the log and the newest snapshot.
 func (f formatFixture) checkExport() {
+	if genesisPath := f.getPath("home/genesis.json"); referencefile.IsOriginAmbiguous(chaintest.Must(config.ReadGenesis(genesisPath))) {
+		expectText(f.t, runCommand(f.t, 2, fixtureExport, f.getPath("home"), f.getPath("refused-export")), "founding first-chain")
+		runCommand(f.t, 0, "founding first-chain --genesis %s", genesisPath)
+		defer os.Remove(f.getPath("home/" + referencefile.FirstChainName)) // Reads need no declaration.
+	}
 	runCommand(f.t, 0, fixtureExport, f.getPath("home"), f.getPath("new-export"))
 	// A reference file has gained entries for lookalikes, which changes its hash too.
 	var replacements []string

@@ -30,8 +30,6 @@ type actionRun struct {
 	assets []types.Asset
 	// actionWithoutProofs, if set, is the action without its ownership proofs, for a chain before protocol 3.
 	actionWithoutProofs action.Action
-	// protocol3Action, if set, replaces the action if the chain reaches protocol 3 before that executes.
-	protocol3Action action.Action
 	// perRowThreshold, if set, is the action that the command of 0.3.0 submits for the same arguments.
 	perRowThreshold *action.SetApprovalThreshold
 }
@@ -158,7 +156,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 		return newUsageError(fmt.Errorf("nothing was submitted: %w", err))
 	}
 	if !isDecided {
-		if result, err = r.submitAction(value); err != nil {
+		if result, err = r.client.ExecuteAction(r.command.Context(), r.key.Firm, r.reference, value); err != nil {
 			return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
 		}
 	}

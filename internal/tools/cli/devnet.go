@@ -204,7 +204,7 @@ func newDevnetDownCommand() *cobra.Command {
 
 func newDevnetFaultCommand(action, summary string) *cobra.Command {
 	var directory string
-	var environment []string
+	options := devnet.LaunchOptions{IsDetached: true}
 	command := &cobra.Command{
 		Use:   action + " --dir DIR VALIDATOR...",
 		Short: summary,
@@ -217,16 +217,17 @@ func newDevnetFaultCommand(action, summary string) *cobra.Command {
 			return cluster.ListNames(""), cobra.ShellCompDirectiveNoFileComp
 		},
 		RunE: func(command *cobra.Command, names []string) error {
-			cluster, err := openDevnet(directory, environment)
+			cluster, err := devnet.Open(directory, options)
 			if err != nil {
-				return err
+				return newUsageError(err)
 			}
 			return cluster.ApplyFault(command.Context(), devnet.Fault{Action: action, Names: names})
 		},
 	}
 	addDevnetDirectoryFlag(command, &directory)
 	if action == "restart" {
-		registerEnvironmentFlag(command.Flags(), &environment)
+		registerEnvironmentFlag(command.Flags(), &options.Environment)
+		addPreviousBinaryFlag(command, &options.PreviousBinary)
 	}
 	return command
 }

@@ -31,7 +31,7 @@ const (
 func newFoundingCommand() *cobra.Command {
 	return newCommandGroup("founding", "Found a chain from files that each firm makes by itself",
 		newFoundingCharterCommand(), newFoundingRegisterCommand(), newFoundingAssembleCommand(),
-		newFoundingConfirmCommand(), newFoundingCheckCommand(), newFoundingExportCommand(), newFoundingLookalikesCommand())
+		newFoundingConfirmCommand(), newFoundingCheckCommand(), newFoundingExportCommand(), newFoundingLookalikesCommand(), newFoundingFirstChainCommand())
 }
 
 // addCharterFlag defines the required flag --charter.

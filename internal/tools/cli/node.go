@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -11,11 +13,49 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/upgrade"
 )
 
+// homeFlags select a node's home directory and override its configuration.
+type homeFlags struct {
+	directory string
+	overrides []string
+}
+
+func (f *homeFlags) registerFlags(command *cobra.Command) {
+	addDirectoryFlag(command, &f.directory, "home", "`DIR` that holds config.toml")
+	command.Flags().StringArrayVar(&f.overrides, "set", nil, "override a key of config.toml, as `KEY=VALUE` (repeatable)")
+	requireFlags(command, "home")
+}
+
+// loadHome also reads the API certificate. Its errors are usage errors.
+func (f *homeFlags) loadHome() (*config.Home, error) {
+	home, err := config.LoadHome(f.directory, f.overrides...)
+	if err != nil {
+		return nil, newUsageError(err)
+	}
+	if settings := home.Config.API; settings.TLSCertificateFile != "" {
+		if _, err := api.LoadCertificate(settings.TLSCertificateFile, settings.TLSKeyFile); err != nil {
+			return nil, newUsageError(&config.KeyError{Key: "api.tls_certificate_file", Problem: err.Error(), Fix: "name a PEM certificate, and its key in api.tls_key_file"})
+		}
+	}
+	return home, nil
+}
+
+func addPreviousBinaryFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "previous-binary", "", "run the binary of release 0.4.0 at `PATH` until the chain stops for protocol 4, and then this one")
+}
+
+func runSupervisor(ctx context.Context, supervisor *upgrade.Supervisor) error {
+	if err := checkMetricsListener(&supervisor.Home.Config); err != nil {
+		return newUsageError(fmt.Errorf("--previous-binary reads the node's status: %w", err))
+	}
+	return supervisor.Run(ctx)
+}
+
 func newNodeCommand() *cobra.Command {
-	var homeDirectory string
-	var overrides []string
+	var flags homeFlags
+	var previousBinary string
 	command := &cobra.Command{
 		Use:   "node --home DIR",
 		Short: "Run one validator or follower",
@@ -24,26 +64,26 @@ func newNodeCommand() *cobra.Command {
 			reloadRequests := make(chan os.Signal, 1)
 			signal.Notify(reloadRequests, syscall.SIGHUP)
 			defer signal.Stop(reloadRequests)
-			home, err := config.LoadHome(homeDirectory, overrides...)
+			home, err := flags.loadHome()
 			if err != nil {
-				return newUsageError(err)
-			}
-			if settings := home.Config.API; settings.TLSCertificateFile != "" {
-				if _, err := api.LoadCertificate(settings.TLSCertificateFile, settings.TLSKeyFile); err != nil {
-					return newUsageError(&config.KeyError{Key: "api.tls_certificate_file", Problem: err.Error(), Fix: "name a PEM certificate, and its key in api.tls_key_file"})
-				}
+				return err
 			}
 			options := &slog.HandlerOptions{Level: home.Config.Log.GetLevel()}
 			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
 			if home.Config.Log.Format == "json" {
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
-			return node.Run(command.Context(), home, node.Options{Logger: slog.New(handler).With("node", home.Config.Name), ReloadRequests: reloadRequests})
+			nodeOptions := node.Options{Logger: slog.New(handler).With("node", home.Config.Name), ReloadRequests: reloadRequests}
+			if previousBinary != "" {
+				return runSupervisor(command.Context(), &upgrade.Supervisor{
+					Home: home, Options: nodeOptions, PreviousBinary: previousBinary, Overrides: flags.overrides, Output: command.ErrOrStderr(),
+				})
+			}
+			return node.Run(command.Context(), home, nodeOptions)
 		},
 	}
-	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")
-	command.Flags().StringArrayVar(&overrides, "set", nil, "override a key of config.toml, as `KEY=VALUE` (repeatable)")
-	requireFlags(command, "home")
-	command.AddCommand(newRecreateSignerRecordCommand())
+	flags.registerFlags(command)
+	addPreviousBinaryFlag(command, &previousBinary)
+	command.AddCommand(newRecreateSignerRecordCommand(), newNodeCheckCommand())
 	return command
 }

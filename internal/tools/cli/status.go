@@ -3,17 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,12 +16,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 )
 
-const (
-	statusTimeout  = 3 * time.Second
-	maxReportBytes = 4 << 20
-	// The report lists at most this many firms and validators of a firm, so that it fits one screen.
-	maxListedFirms, maxListedValidators = 14, 3
-)
+// The report lists at most this many firms and validators of a firm, so that it fits one screen.
+const maxListedFirms, maxListedValidators = 14, 3
 
 var verdictHeadings = map[health.Verdict]string{
 	health.Settling: "SETTLING", health.NodeProblem: "STALLED: THIS NODE", health.NetworkStalled: "STALLED: THE NETWORK",
@@ -81,11 +72,7 @@ func (t statusTarget) listAddresses() (addresses []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		host, port, err := net.SplitHostPort(settings.Metrics.ListenAddress)
-		if err != nil {
-			return nil, &config.KeyError{Key: "metrics.listen_address", Problem: "the listener is disabled", Fix: "set it and restart the node"}
-		}
-		return []string{net.JoinHostPort(cmp.Or(host, "localhost"), port)}, nil
+		return []string{settings.Metrics.ListenAddress}, checkMetricsListener(&settings)
 	case t.devnetDirectory != "":
 		cluster, err := openDevnet(t.devnetDirectory, nil)
 		if err != nil {
@@ -104,11 +91,18 @@ func (t statusTarget) listAddresses() (addresses []string, err error) {
 	}
 }
 
+func checkMetricsListener(settings *config.Config) error {
+	if settings.Metrics.ListenAddress == "" {
+		return &config.KeyError{Key: "metrics.listen_address", Problem: "the listener is disabled", Fix: "set it and restart the node"}
+	}
+	return nil
+}
+
 // fetchFirstReport returns the report of the first node that answers, or one that says that none does.
 func fetchFirstReport(ctx context.Context, addresses []string) *health.Report {
 	var firstErr error
 	for _, address := range addresses {
-		report, err := fetchReport(ctx, address)
+		report, err := health.FetchReport(ctx, address)
 		if err == nil {
 			return report
 		}
@@ -116,23 +110,6 @@ func fetchFirstReport(ctx context.Context, addresses []string) *health.Report {
 	}
 	return &health.Report{Verdict: health.NodeProblem, Explanation: fmt.Sprintf(
 		"The node does not answer: it is stopped, frozen or still starting. Read its log. (%v)", firstErr)}
-}
-
-func fetchReport(ctx context.Context, address string) (*health.Report, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/statusz", nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: statusTimeout}).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	report := new(health.Report)
-	if json.NewDecoder(io.LimitReader(response.Body, maxReportBytes)).Decode(report) != nil || report.Verdict == "" {
-		return nil, errors.New(address + " is not the metrics listener of a node")
-	}
-	return report, nil
 }
 
 func writeOmissions(table io.Writer, counts map[string]int) {

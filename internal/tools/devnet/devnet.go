@@ -82,6 +82,8 @@ type LaunchOptions struct {
 	Environment []string
 	// Overrides are passed to each node as --set arguments.
 	Overrides []string
+	// PreviousBinary, if set, is passed to each node as --previous-binary.
+	PreviousBinary string
 }
 
 // Devnet controls the cluster in one directory. Its methods take node names and are safe for concurrent use,
@@ -179,6 +181,9 @@ func (d *Devnet) Start(ctx context.Context, names ...string) error {
 		command := exec.Command(d.options.Executable, "node", "--home", p.homeDirectory)
 		for _, override := range slices.Concat(d.options.Overrides, d.partitions.getOverrides(node.Name)) {
 			command.Args = append(command.Args, "--set", override)
+		}
+		if d.options.PreviousBinary != "" {
+			command.Args = append(command.Args, "--previous-binary", d.options.PreviousBinary)
 		}
 		threadCount := getThreadCount(runtime.GOMAXPROCS(0), len(d.ListNames(node.Host)))
 		command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, d.options.Environment)

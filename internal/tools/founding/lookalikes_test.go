@@ -7,14 +7,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -130,14 +128,28 @@ func TestFirmWithoutAReferenceFileNeedsItsOwnLookalikeFile(t *testing.T) {
 }
 
 func TestSuccessorWithoutAnyReferenceFilePaysNothingAgain(t *testing.T) {
-	var violation error
-	successor := exportOldSuccessor(t, openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "forgotten"})), nil)
-	if err := successor.checkPayable("forgotten"); err == nil {
-		violation = errors.New("a settled reference can pay again before founding lookalikes has run")
-	} else if !strings.Contains(err.Error(), "lookalikes") {
-		t.Fatal(err)
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "forgotten"}))
+	successor := exportOldSuccessor(t, node, nil)
+	expectUsable := func(description string, expected bool) {
+		files := references.NewPredecessorFiles(successor.genesis)
+		files.LoadFiles(successor.genesis, successor.directory, func(types.FirmID) bool { return true }, slog.New(slog.DiscardHandler))
+		if _, isMissing := files.GetFile(0); isMissing == expected {
+			t.Errorf("%s: a node attests is %v, expected %v", description, !isMissing, expected)
+		}
+		err := newReferenceCollector(chaintest.Must(node.LoadSnapshot(t.Context(), 0, nil))).addEarlierFiles(successor.genesis, successor.directory)
+		if (err == nil) != expected {
+			t.Errorf("%s: the error of an export is %v", description, err)
+		}
 	}
-	knownissue.ExpectFailure(t, "unmarked-successor-pays-again", violation)
+	expectUsable("without a declaration", false)
+	declarationPath := filepath.Join(successor.directory, referencefile.FirstChainName)
+	chaintest.Must(0, os.WriteFile(declarationPath, []byte(successor.genesis.GetChainID().String()), 0o600))
+	expectUsable("declared as a first chain", true)
+	chaintest.Must(0, os.WriteFile(declarationPath, []byte(node.genesis.GetChainID().String()), 0o600))
+	expectUsable("with the declaration of its predecessor", false)
+	chaintest.Must(0, successor.writeLookalikes(t, node))
+	expectUsable("with lookalike files", true)
+	expectError(t, successor.checkPayable("forgotten"), "status settled")
 }
 
 func TestNodeWithoutTheExportedBlockIsRefusedAlthoughItExplainsEveryEntry(t *testing.T) {

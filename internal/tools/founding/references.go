@@ -94,7 +94,7 @@ func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 
 // addEarlierFiles adds each reference file of genesis from the first of directories that has an intact copy.
 func (c *referenceCollector) addEarlierFiles(genesis *types.Genesis, directories ...string) error {
-	if !referencefile.HasFiles(genesis) && referencefile.MayOmitFiles(genesis) {
+	if referencefile.IsOriginAmbiguous(genesis) {
 		return c.markIfSuccessor(genesis, directories)
 	}
 	for index := range genesis.Firms {
@@ -137,6 +137,9 @@ func (c *referenceCollector) markIfSuccessor(genesis *types.Genesis, directories
 				return nil
 			}
 		}
+	}
+	if !slices.ContainsFunc(directories, func(directory string) bool { return referencefile.IsDeclaredFirstChain(directory, genesis) }) {
+		return referencefile.ErrOriginUndeclared
 	}
 	return nil
 }

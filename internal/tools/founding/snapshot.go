@@ -114,6 +114,15 @@ func (n *StoppedNode) LoadSnapshot(ctx context.Context, height types.Height, for
 	return n.replaySnapshot(ctx, height)
 }
 
+// LoadState rebuilds the state after the last height that the node committed.
+func (n *StoppedNode) LoadState(ctx context.Context) (loaded *chain.State, err error) {
+	err = n.newReplayer().ReadState(ctx, n.log.GetTip(), func(state *chain.State) { loaded = state })
+	return loaded, err
+}
+
+// GetVotingState returns the encoded signer record, or nil.
+func (n *StoppedNode) GetVotingState() []byte { return n.log.GetVotingState() }
+
 func (n *StoppedNode) newReplayer() *history.Replayer {
 	return history.NewReplayer(history.New(history.Config{Store: n.log.GetFullHistory(), Height: n.log.GetTip()}), history.ReplayConfig{
 		Genesis: n.genesis, Scheme: n.scheme, Snapshots: n.snapshots,

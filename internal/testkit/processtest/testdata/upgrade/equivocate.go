@@ -1,5 +1,5 @@
 // This program prints two conflicting prevotes of one validator of a running devnet. .ci/upgrade.sh builds it
-// inside the source tree of release 0.2.0, whose package paths it uses.
+// inside the source tree of release 0.4.0.
 package main
 
 import (
@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
