@@ -148,7 +148,7 @@ func (s *Service) commitSlice(slice *types.Slice) {
 			s.pool.retireEntries([]Key{batch.Key}, s.positionCount)
 		}
 	case s.pool.byteCount > 0:
-		for _, batch := range slice.Batches {
+		for _, batch := range slice.Bundles {
 			s.pool.retireEntries([]Key{NewBatch(batch.Bytes).Key}, s.positionCount)
 		}
 	}

@@ -192,7 +192,7 @@ func decodeMessage(payload []byte) (*message, error) {
 }
 
 func readBatch(reader *codec.Reader) []byte {
-	batch := reader.ReadBytes(types.MaxBatchBytes)
+	batch := reader.ReadBytes(types.MaxBundleBytes)
 	if len(batch) < types.MinBatchBytes {
 		reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
 	}

@@ -98,7 +98,7 @@ func (s *Service) poolSliceBatches(batches []Batch) []*poolEntry {
 func splitSlice(data []byte) []Batch {
 	batches, err := codec.Decode(data, func(reader *codec.Reader) []Batch {
 		return codec.ReadList(reader, types.MaxSliceBytes/types.MinBatchBytes, func(reader *codec.Reader) Batch {
-			return NewBatch(reader.ReadBytes(types.MaxBatchBytes))
+			return NewBatch(reader.ReadBytes(types.MaxBundleBytes))
 		})
 	})
 	if err != nil {

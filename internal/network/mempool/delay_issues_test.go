@@ -50,7 +50,7 @@ func TestRootThatIsOneHeightBehindDropsNoMoreBatches(t *testing.T) {
 		rootIndex := slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return node.overlay.GetTopology().RootTrees.Contains(0) })
 		root, entryNode := cluster.nodes[rootIndex], cluster.nodes[(rootIndex+1)%len(cluster.nodes)]
 		for _, batch := range newBatches(1, checkedHeight, 0, 10, 1000) {
-			entryNode.sendBatches(0, []*types.Batch{batch}, []transport.PeerID{root.endpoint.ID})
+			entryNode.sendBatches(0, []*types.Bundle{batch}, []transport.PeerID{root.endpoint.ID})
 			cluster.scheduler.RunFor(50 * time.Millisecond)
 		}
 		return root.statistics.DroppedBatches

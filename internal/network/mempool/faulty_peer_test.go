@@ -21,7 +21,7 @@ func TestFirmCannotFillItsShareWithBatchesThatTheProposerCannotTake(t *testing.T
 			for _, node := range cluster.nodes {
 				node.isAboutToPropose = true
 				for _, batch := range newBatches(1, checkedHeight, 0, 100, 50) {
-					payload, _ := encodeForwardMessage(noTree, []*types.Batch{batch})
+					payload, _ := encodeForwardMessage(noTree, []*types.Bundle{batch})
 					node.HandleMessage(transport.PeerID{9}, payload)
 					cluster.scheduler.RunFor(time.Millisecond)
 				}
@@ -37,7 +37,7 @@ func TestFirmCannotFillItsShareWithBatchesThatTheProposerCannotTake(t *testing.T
 func TestLargeMessagesOfOtherPeersDelayABatchByOneSmallJob(t *testing.T) {
 	const floodingPeerCount = 66
 	queued, batch := inbox{queues: map[source]*sourceQueue{}}, newBatches(1, 0, 0, 1, 1)[0]
-	small, _ := encodeForwardMessage(noTree, []*types.Batch{batch})
+	small, _ := encodeForwardMessage(noTree, []*types.Bundle{batch})
 	large := slices.Concat(small, slices.Repeat(small[messageHeaderBytes:], types.MaxBatchBytes/len(small)))
 	for index := range floodingPeerCount {
 		queued.push(source{peer: transport.PeerID{1, byte(index)}}, item{payload: large, cost: len(large)}, 0, defaultMaxReceivedBytes)

@@ -24,15 +24,8 @@ const (
 	forwardInterval = 5 * time.Millisecond
 	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
 	// the usual time if that is longer. The timeout doubles with each attempt.
-	minEchoTimeout = 300 * time.Millisecond
-	// A batch that is not committed after announcementAge is announced, once. Neither an echo nor a slice prevents that: a
-	// faulty root and a faulty proposer can send them to the entry node alone. The message also takes the batches that are in
-	// a slice or minAnnouncementAge old, which the trees have normally delivered.
-	announcementAge    = 240 * time.Millisecond
-	minAnnouncementAge = 140 * time.Millisecond
-	// Those timeouts are checked every retryCheckInterval, and sooner, down to minRetryCheckInterval, for an announcement.
-	retryCheckInterval    = 100 * time.Millisecond
-	minRetryCheckInterval = 20 * time.Millisecond
+	minEchoTimeout     = 300 * time.Millisecond
+	retryCheckInterval = 100 * time.Millisecond
 	// A batch that a block has omitted goes straight to each later proposer, once it is minOmittedAge old.
 	// That applies to the oldest maxOmittedBytes of a firm.
 	minOmittedAge   = 500 * time.Millisecond
@@ -41,8 +34,8 @@ const (
 
 // forwarder is the state of the entry role.
 type forwarder struct {
-	isScheduled, isRetryScheduled, isOverloaded bool
-	nextPassTime                                time.Duration
+	isScheduled, isRetryScheduled bool
+	nextPassTime                  time.Duration
 	// echoTime is the smoothed time that a batch takes to come back down its tree.
 	echoTime time.Duration
 }
@@ -56,17 +49,15 @@ type dispatch struct {
 	// retryHeight is the committed height from which the pools may have forgotten an echoed batch.
 	retryHeight types.Height
 	// hasEchoed says that the batch has reached this node through a tree since the last attempt.
-	hasEchoed   bool
-	isAnnounced bool
+	hasEchoed bool
 }
 
 // EnterRound reports a new height or round. The slices of earlier rounds no longer count.
 func (m *Mempool) EnterRound(round Round) {
 	m.mutex.Lock()
 	m.isAboutToPropose, m.committedHeight = round.IsAboutToPropose, max(m.committedHeight, round.Height-1)
-	m.proposer, m.forwarder.isOverloaded = round.Proposer, round.IsOverloaded
-	m.startInclusion(round)
-	var omitted []*types.Batch
+	m.proposer = round.Proposer
+	var omitted []*types.Bundle
 	now := m.config.Loop.GetMonotonicTime()
 	m.round = round
 	for _, queue := range m.firmQueues {
@@ -80,7 +71,7 @@ func (m *Mempool) EnterRound(round Round) {
 	}
 	m.scheduleForwarding()
 	m.mutex.Unlock()
-	if round.Proposer != m.config.Self && !round.IsOverloaded {
+	if round.Proposer != m.config.Self {
 		m.sendBatches(noTree, omitted, m.omitCongested(round.Proposer))
 	}
 }
@@ -106,11 +97,8 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	if height <= m.committedHeight {
 		return
 	}
-	for _, batch := range slice.Batches {
-		if m.inclusion != nil {
-			m.inclusion.streamedCosts.addBatch(batch)
-		}
-		if included := m.entries[batch.ID]; included != nil {
+	for _, batch := range slice.Bundles {
+		if included := m.entries[batch.GetDigest()]; included != nil {
 			included.markIncluded()
 		}
 	}
@@ -205,7 +193,6 @@ func (m *Mempool) forwardBatches() {
 func (m *Mempool) retryBatches() {
 	m.mutex.Lock()
 	var selected []*entry
-	var unannounced []*entry
 	now := m.config.Loop.GetMonotonicTime()
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
@@ -213,44 +200,11 @@ func (m *Mempool) retryBatches() {
 			if pending.isInFlight() && now >= sent.retryTime && m.committedHeight >= sent.retryHeight {
 				selected = append(selected, pending)
 			}
-			if sent.attemptCount > 0 && !sent.isAnnounced {
-				unannounced = append(unannounced, pending)
-			}
 		}
 	}
 	m.forwarder.isRetryScheduled = false
-	m.scheduleRetry(m.announceBatches(unannounced, now))
+	m.scheduleRetry(retryCheckInterval)
 	m.dispatchAndUnlock(selected, true)
-}
-
-// announceBatches sends one announcement if any of unannounced is due, and returns the delay of the next check.
-func (m *Mempool) announceBatches(unannounced []*entry, now time.Duration) (checkDelay time.Duration) {
-	var announcement broadcast.Announcement
-	isDue := slices.ContainsFunc(unannounced, func(pending *entry) bool { return now >= pending.dispatch.firstTime+announcementAge })
-	checkDelay = retryCheckInterval
-	for _, pending := range unannounced {
-		sent, delivery := &pending.dispatch, pending.getDelivery()
-		if sent.isAnnounced = isDue && (delivery == broadcast.Streamed || now >= sent.firstTime+minAnnouncementAge); sent.isAnnounced {
-			announcement[delivery] = append(announcement[delivery], pending.getBroadcastBatch())
-		} else {
-			checkDelay = min(checkDelay, max(sent.firstTime+announcementAge-now, minRetryCheckInterval))
-		}
-	}
-	if isDue && !m.forwarder.isOverloaded && m.config.Overlay.GetTopology().IsValidator() {
-		m.config.Broadcast.Announce(announcement)
-	}
-	return checkDelay
-}
-
-func (e *entry) getDelivery() broadcast.Delivery {
-	switch {
-	case !e.dispatch.hasEchoed:
-		return broadcast.Undelivered
-	case e.isIncluded:
-		return broadcast.Streamed
-	default:
-		return broadcast.Echoed
-	}
 }
 
 // scheduleRetry requires m.mutex.
@@ -265,15 +219,15 @@ func (m *Mempool) scheduleRetry(delay time.Duration) {
 // It requires m.mutex, and releases it.
 func (m *Mempool) dispatchAndUnlock(selected []*entry, isRetry bool) {
 	now, topology := m.config.Loop.GetMonotonicTime(), m.config.Overlay.GetTopology()
-	var batches [overlay.TreeCount][]*types.Batch
+	var batches [overlay.TreeCount][]*types.Bundle
 	var relayed [overlay.TreeCount][]broadcast.Batch
-	var dropped []*types.Batch
+	var dropped []*types.Bundle
 	proposer := m.proposer
 	for _, pending := range selected {
 		sent := &pending.dispatch
 		if sent.hasEchoed {
 			sent.attemptCount, sent.hasEchoed = 0, false
-		} else if sent.attemptCount == 1 && !m.forwarder.isOverloaded && m.config.Network.IsConnected(proposer) {
+		} else if sent.attemptCount == 1 && m.config.Network.IsConnected(proposer) {
 			dropped = append(dropped, pending.batch)
 		}
 		tree, timeout := pending.key.GetTree().Add(sent.attemptCount), max(minEchoTimeout, 3*m.forwarder.echoTime)<<min(sent.attemptCount, 4)
@@ -313,7 +267,7 @@ func (m *Mempool) omitCongested(peers ...transport.PeerID) []transport.PeerID {
 	})
 }
 
-func (m *Mempool) sendBatches(tree overlay.Tree, batches []*types.Batch, peers []transport.PeerID) {
+func (m *Mempool) sendBatches(tree overlay.Tree, batches []*types.Bundle, peers []transport.PeerID) {
 	for len(batches) > 0 && len(peers) > 0 {
 		var payload []byte
 		payload, batches = encodeForwardMessage(tree, batches)

@@ -57,10 +57,10 @@ type Config struct {
 	Overlay   *overlay.Overlay
 	Broadcast *broadcast.Service
 	// VerifyBatches is signatures.Verifier.VerifyBatches.
-	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
+	VerifyBatches func([]*types.Bundle) (invalidIndexes []int)
 	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
 	// must not call the Mempool.
-	CheckBatch func(*types.Batch) error
+	CheckBatch func(*types.Bundle) error
 	// MaxSubmittedBytes bounds the batches submitted to this node. The default is 48 MiB.
 	MaxSubmittedBytes int
 	// MaxReceivedBytes bounds the verified batches forwarded to this node, and separately the
@@ -84,11 +84,9 @@ type Mempool struct {
 	firmQueues                                  []*firmQueue
 	submittedBytes, receivedBytes, relayedBytes int
 
-	proposal  proposalPosition
-	forwarder forwarder
-	inbox     inbox
-	// inclusion is nil in a round to which the inclusion rule does not apply.
-	inclusion  *inclusionState
+	proposal   proposalPosition
+	forwarder  forwarder
+	inbox      inbox
 	statistics Statistics
 }
 
@@ -110,17 +108,17 @@ func New(config Config) *Mempool {
 	}
 }
 
-// Submit stores a batch whose signatures the caller has verified, and forwards it until it is
+// SubmitBundle stores a batch whose signatures the caller has verified, and forwards it until it is
 // committed or inadmissible. It returns nil for a batch that is already stored, the error of
 // CheckBatch, or an *OverloadedError.
-func (m *Mempool) Submit(batch *types.Batch) error {
+func (m *Mempool) SubmitBundle(batch *types.Bundle) error {
 	if err := m.config.CheckBatch(batch); err != nil {
 		return err
 	}
 	key := broadcast.NewBatch(batch.Bytes).Key
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	existing := m.findAttestedEntry(batch.ID)
+	existing := m.entriesByKey[key]
 	if existing != nil && existing.isSubmitted {
 		return nil
 	}
@@ -161,8 +159,8 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 	}
 	if len(m.entries) > 0 {
 		for _, slice := range block.Slices {
-			for _, batch := range slice.Batches {
-				if committed := m.entries[batch.ID]; committed != nil {
+			for _, batch := range slice.Bundles {
+				if committed := m.entries[batch.GetDigest()]; committed != nil {
 					if committed.dispatch.attemptCount > 0 {
 						committed.queue.includedBytes += getCost(batch)
 					}
@@ -214,4 +212,16 @@ func (m *Mempool) recheckBatches() {
 		m.compactQueues()
 	}
 	m.scheduleForwarding()
+}
+
+// Submit is SubmitBundle for a chain below protocol 4.
+func (m *Mempool) Submit(batch *types.Batch) error { return m.SubmitBundle(batch.AsLegacyBundle()) }
+
+// Round describes a height or round that the node has entered.
+type Round struct {
+	Height   types.Height
+	Number   types.Round
+	Proposer transport.PeerID
+	// IsAboutToPropose says that this node proposes this round, the next or the next height.
+	IsAboutToPropose bool
 }

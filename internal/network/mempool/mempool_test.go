@@ -36,18 +36,15 @@ var (
 )
 
 // newBatches returns count batches of rowCount rows. number makes them differ from other batches.
-func newBatches(firm types.FirmID, checkedHeight types.Height, number, count, rowCount int) []*types.Batch {
+func newBatches(firm types.FirmID, checkedHeight types.Height, number, count, rowCount int) []*types.Bundle {
 	asset, _ := types.NewAsset("USD", 2)
-	batches := make([]*types.Batch, count)
+	batches := make([]*types.Bundle, count)
 	for index := range batches {
 		body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{{Firm: firm, Key: testKey.GetPublicKey()}}}
 		for row := range rowCount {
 			body.Transfers = append(body.Transfers, types.Transfer{Debit: 1, Credit: 2, Amount: 100, Asset: asset, Reference: fmt.Sprintf("%016d-%08d-%08d", number, index, row)})
 		}
-		var err error
-		if batches[index], err = body.Sign(testChainID, testKey); err != nil {
-			panic(err)
-		}
+		batches[index] = chaintest.Must(body.Sign(testChainID, testKey)).AsLegacyBundle()
 	}
 	return batches
 }
@@ -67,13 +64,13 @@ type testNode struct {
 	firmCount int
 }
 
-func (n *testNode) checkBatch(batch *types.Batch) error {
+func (n *testNode) checkBatch(batch *types.Bundle) error {
 	switch {
 	case n.committed[batch.ID]:
 		return chain.ErrBatchCommitted
-	case batch.CheckedHeight > n.height:
+	case batch.Batches[0].CheckedHeight > n.height:
 		return chain.ErrBatchEarly
-	case !batch.IsInWindow(n.height+1, testWindow) || batch.Signers[0].Firm == unauthorizedFirm:
+	case !batch.Batches[0].IsInWindow(n.height+1, testWindow) || batch.GetFirm() == unauthorizedFirm:
 		return errInadmissible
 	}
 	return nil
@@ -88,26 +85,14 @@ func (n *testNode) enterHeight(validators *types.ValidatorSet) {
 	proposer := validators.GetValidator(view.GetProposer(0)).NodeKey
 	n.overlay.SetView(view)
 	n.broadcast.SetView(view)
-	dueAt := n.config.Loop.GetMonotonicTime()
-	if !n.isDueAtOnce {
-		dueAt += time.Second
-	}
-	round := Round{
-		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt,
-		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount, Protocol: view.Protocol,
-		NextProposer: validators.GetValidator(view.PredictNextProposer(0)).NodeKey,
-	}
-	if n.changeRound != nil {
-		n.changeRound(&round)
-	}
-	n.EnterRound(round)
+	n.EnterRound(Round{Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID})
 }
 
-func (n *testNode) commitBlock(validators *types.ValidatorSet, batches ...*types.Batch) {
+func (n *testNode) commitBlock(validators *types.ValidatorSet, batches ...*types.Bundle) {
 	n.height++
 	block := &types.Block{Header: types.Header{Context: types.Context{Height: n.height}}}
 	if len(batches) > 0 {
-		block.Slices = []*types.Slice{{Batches: batches}}
+		block.Slices = []*types.Slice{types.NewBundleSlice(batches)}
 	}
 	for _, batch := range batches {
 		n.committed[batch.ID] = true
@@ -149,7 +134,7 @@ func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 		})
 		node.Mempool = New(Config{
 			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Broadcast: node.broadcast, Self: id,
-			VerifyBatches: signatures.NewVerifier(testChainID).VerifyBatches,
+			VerifyBatches: signatures.NewVerifier(testChainID).VerifyBundles,
 			CheckBatch:    node.checkBatch, MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes,
 		})
 		handlers := &node.endpoint.Handlers
@@ -168,16 +153,16 @@ func (c *testCluster) getNode(offset int) int {
 	return (c.nodes[0].getView(c.validators).GetProposer(0) + offset) % len(c.nodes)
 }
 
-func (c *testCluster) submitBatches(node int, batches ...*types.Batch) {
+func (c *testCluster) submitBatches(node int, batches ...*types.Bundle) {
 	c.Helper()
 	for _, batch := range batches {
-		if err := c.nodes[node].Submit(batch); err != nil {
+		if err := c.nodes[node].SubmitBundle(batch); err != nil {
 			c.Fatal(err)
 		}
 	}
 }
 
-func (c *testCluster) commitBlock(batches ...*types.Batch) {
+func (c *testCluster) commitBlock(batches ...*types.Bundle) {
 	for _, node := range c.nodes {
 		node.commitBlock(c.validators, batches...)
 	}
@@ -185,18 +170,18 @@ func (c *testCluster) commitBlock(batches ...*types.Batch) {
 
 // sendBatch delivers encoded to the proposer as a message of the node that is offset after it.
 func (c *testCluster) sendBatch(offset int, encoded []byte) {
-	payload, _ := encodeForwardMessage(noTree, []*types.Batch{{Bytes: encoded}})
+	payload, _ := encodeForwardMessage(noTree, []*types.Bundle{{Bytes: encoded}})
 	c.nodes[c.getNode(0)].HandleMessage(c.nodes[c.getNode(offset)].endpoint.ID, payload)
 }
 
 // expectBatches checks what the proposer takes after all messages have arrived.
-func (c *testCluster) expectBatches(round types.Round, expected ...*types.Batch) {
+func (c *testCluster) expectBatches(round types.Round, expected ...*types.Bundle) {
 	c.Helper()
 	c.runUntilIdle()
 	proposer := c.nodes[c.getNode(0)]
 	taken := proposer.TakeBatches(proposer.height+1, round, unlimited, unlimited)
-	isMissing := func(batch *types.Batch) bool {
-		return !slices.ContainsFunc(taken, func(other *types.Batch) bool { return bytes.Equal(batch.Bytes, other.Bytes) })
+	isMissing := func(batch *types.Bundle) bool {
+		return !slices.ContainsFunc(taken, func(other *types.Bundle) bool { return bytes.Equal(batch.Bytes, other.Bytes) })
 	}
 	if len(taken) != len(expected) || slices.ContainsFunc(expected, isMissing) {
 		c.Fatalf("the proposer took %d batches at (%d, %d) that differ from the %d expected", len(taken), proposer.height+1, round, len(expected))
@@ -242,7 +227,7 @@ func TestBatchIsOfferedAtEveryHeightUntilItExpires(t *testing.T) {
 	if statistics := cluster.nodes[0].GetStatistics(); statistics.PendingBatches != 0 || statistics.SubmittedBytes != 0 || statistics.ExpiredBatches != 1 {
 		t.Errorf("statistics after the window are %+v", statistics)
 	}
-	if err := cluster.nodes[0].Submit(batch); !errors.Is(err, errInadmissible) {
+	if err := cluster.nodes[0].SubmitBundle(batch); !errors.Is(err, errInadmissible) {
 		t.Errorf("Submit of an expired batch returned %v", err)
 	}
 }
@@ -287,7 +272,7 @@ func TestInvalidSignatureDoesNotMaskTheValidBatch(t *testing.T) {
 func TestReplayedBatchOfAnUnknownKeyThrottlesItsSender(t *testing.T) {
 	cluster, batch := newCluster(t, 3, 0), newBatches(unauthorizedFirm, 0, 0, 1, 4000)[0]
 	proposer, checkCount := cluster.nodes[cluster.getNode(0)], 0
-	proposer.config.CheckBatch = func(batch *types.Batch) error {
+	proposer.config.CheckBatch = func(batch *types.Bundle) error {
 		checkCount++
 		return proposer.checkBatch(batch)
 	}
@@ -320,8 +305,8 @@ func TestTakeBatchesSharesItsBudgetBetweenFirms(t *testing.T) {
 	cluster.runUntilIdle()
 	const maxBytes = 200_000
 	taken := cluster.nodes[0].TakeBatches(1, 0, maxBytes, unlimited)
-	smallCount := len(slices.DeleteFunc(slices.Clone(taken), func(batch *types.Batch) bool { return batch.Signers[0].Firm != 2 }))
-	if size := len(types.NewSlice(taken).Bytes); size > maxBytes || size < maxBytes*2/3 || smallCount != 100 {
+	smallCount := len(slices.DeleteFunc(slices.Clone(taken), func(batch *types.Bundle) bool { return batch.GetFirm() != 2 }))
+	if size := len(types.NewBundleSlice(taken).Bytes); size > maxBytes || size < maxBytes*2/3 || smallCount != 100 {
 		t.Errorf("took %d bytes with %d of the 100 small batches", size, smallCount)
 	}
 	if taken := cluster.nodes[0].TakeBatches(1, 1, unlimited, 7); len(taken) != 7 {
@@ -334,7 +319,7 @@ func TestFullQueueRefusesOnlyTheBusyFirm(t *testing.T) {
 	cluster := newCluster(t, 1, maxBytes)
 	var err error
 	for _, batch := range newBatches(1, 0, 0, 20, 1000) {
-		err = cluster.nodes[0].Submit(batch)
+		err = cluster.nodes[0].SubmitBundle(batch)
 	}
 	var overloaded *OverloadedError
 	if !errors.Is(err, ErrOverloaded) || !errors.As(err, &overloaded) || overloaded.RetryAfter <= 0 || overloaded.QueuedBytes > maxBytes*2/3 {
@@ -349,12 +334,12 @@ func TestOverloadFillsBlocksWithoutDelayingOtherFirms(t *testing.T) {
 	refusedCount, committedBytes, number := 0, 0, 0
 	for height := types.Height(1); height <= heightCount; height++ {
 		proposer := cluster.getNode(0)
-		var block []*types.Batch
+		var block []*types.Bundle
 		for range sliceCount {
 			for node := range floodingNodeCount { // Each offers the whole capacity.
 				number++
 				for _, batch := range newBatches(types.FirmID(node), height-1, number, 8, 500) {
-					if errors.Is(cluster.nodes[node].Submit(batch), ErrOverloaded) {
+					if errors.Is(cluster.nodes[node].SubmitBundle(batch), ErrOverloaded) {
 						refusedCount++
 					}
 				}
@@ -362,8 +347,8 @@ func TestOverloadFillsBlocksWithoutDelayingOtherFirms(t *testing.T) {
 			steady := newBatches(10, height-1, number, 1, 10)[0]
 			cluster.submitBatches(0, steady)
 			cluster.scheduler.RunFor(100 * time.Millisecond)
-			slice := types.NewSlice(cluster.nodes[proposer].TakeBatches(height, 0, sliceBytes, unlimited))
-			if !slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == steady.ID }) {
+			slice := types.NewBundleSlice(cluster.nodes[proposer].TakeBatches(height, 0, sliceBytes, unlimited))
+			if !slices.ContainsFunc(slice.Bundles, func(batch *types.Bundle) bool { return batch.ID == steady.ID }) {
 				t.Fatalf("the steady firm's batch missed the next slice of height %d", height)
 			}
 			for _, node := range cluster.nodes {
@@ -390,7 +375,7 @@ func TestFloodingPeerLeavesSpaceForOthers(t *testing.T) {
 	}
 	batch := newBatches(2, 0, 0, 1, 1)[0]
 	cluster.sendBatch(1, batch.Bytes)
-	if cluster.runUntilIdle(); proposer.entries[batch.ID] == nil {
+	if cluster.runUntilIdle(); proposer.entries[batch.GetDigest()] == nil {
 		t.Error("the batch of the other peer was dropped")
 	}
 }
@@ -403,7 +388,7 @@ func FuzzHandleMessage(f *testing.F) {
 		cluster := newCluster(t, 1, 0)
 		cluster.nodes[0].HandleMessage(transport.PeerID{9}, payload)
 		cluster.runUntilIdle()
-		if invalid := types.VerifyBatches(testChainID, cluster.nodes[0].TakeBatches(1, 0, unlimited, unlimited)); invalid != nil {
+		if invalid := signatures.NewVerifier(testChainID).VerifyBundles(cluster.nodes[0].TakeBatches(1, 0, unlimited, unlimited)); invalid != nil {
 			t.Fatalf("took batches %v with invalid signatures", invalid)
 		}
 	})

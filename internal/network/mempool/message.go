@@ -17,15 +17,15 @@ const (
 	// targetMessageBytes is the unit in which peers take turns at the receiver.
 	// Only a message of a single batch is larger.
 	targetMessageBytes = 64 << 10
-	// maxLengthPrefixBytes is the length of types.MaxBatchBytes as a variable-length integer.
+	// maxLengthPrefixBytes is the length of types.MaxBundleBytes as a variable-length integer.
 	maxLengthPrefixBytes = 3
-	maxMessageBytes      = messageHeaderBytes + maxLengthPrefixBytes + types.MaxBatchBytes
+	maxMessageBytes      = messageHeaderBytes + maxLengthPrefixBytes + types.MaxBundleBytes
 )
 
-func getEncodedSize(batch *types.Batch) int { return maxLengthPrefixBytes + len(batch.Bytes) }
+func getEncodedSize(batch *types.Bundle) int { return maxLengthPrefixBytes + len(batch.Bytes) }
 
 // encodeForwardMessage encodes a non-empty prefix of batches and returns the others.
-func encodeForwardMessage(tree overlay.Tree, batches []*types.Batch) (payload []byte, remaining []*types.Batch) {
+func encodeForwardMessage(tree overlay.Tree, batches []*types.Bundle) (payload []byte, remaining []*types.Bundle) {
 	size, count := messageHeaderBytes+getEncodedSize(batches[0]), 1
 	for ; count < len(batches) && size+getEncodedSize(batches[count]) <= targetMessageBytes; count++ {
 		size += getEncodedSize(batches[count])
@@ -51,7 +51,7 @@ func decodeForwardMessage(payload []byte) (forwardMessage, error) {
 			reader.Fail("message of %d bytes for tree %d exceeds the limits %d and %d", len(payload), message.tree, maxMessageBytes, overlay.TreeCount-1)
 		}
 		for reader.GetRemainingCount() > 0 && reader.GetError() == nil {
-			batch := reader.ReadBytes(types.MaxBatchBytes)
+			batch := reader.ReadBytes(types.MaxBundleBytes)
 			if message.batches = append(message.batches, batch); len(batch) < types.MinBatchBytes {
 				reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
 			}

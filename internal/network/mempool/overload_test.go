@@ -16,7 +16,7 @@ func TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes(t *testing.T) {
 	for range 2 * maxQueueHeights {
 		cluster.commitBlock()
 	}
-	if err := cluster.nodes[0].Submit(batches[0]); !errors.Is(err, ErrOverloaded) {
+	if err := cluster.nodes[0].SubmitBundle(batches[0]); !errors.Is(err, ErrOverloaded) {
 		t.Errorf("Submit returned %v behind %d batches that have waited for %d heights", err, len(batches)-1, 2*maxQueueHeights)
 	}
 }
@@ -49,7 +49,7 @@ func TestBacklogStaysAtItsEntryNodeOnceABlockHasPassedItOver(t *testing.T) {
 	}
 }
 
-func toPooledBatches(batches []*types.Batch) (pooled []broadcast.Batch) {
+func toPooledBatches(batches []*types.Bundle) (pooled []broadcast.Batch) {
 	for _, batch := range batches {
 		pooled = append(pooled, broadcast.NewBatch(batch.Bytes))
 	}

@@ -14,14 +14,17 @@ import (
 // 16 MiB / 65,536 signatures. It also covers the fixed memory of an entry.
 const signatureCostBytes = 256
 
-// getCost returns the size of batch in the unit of the queues' limits and shares.
-func getCost(batch *types.Batch) int {
-	return batch.GetWeight() + signatureCostBytes*len(batch.Signers)
+// getCost returns the size of bundle in the unit of the queues' limits and shares.
+func getCost(bundle *types.Bundle) (cost int) {
+	for _, batch := range bundle.Batches {
+		cost += batch.GetWeight() + signatureCostBytes*len(batch.Signers)
+	}
+	return cost
 }
 
 // entry is a batch with verified signatures.
 type entry struct {
-	batch *types.Batch
+	batch *types.Bundle
 	key   broadcast.Key
 	queue *firmQueue
 	// isSubmitted is set if this node is an entry node of the batch, since submitCommitCount.
@@ -36,7 +39,6 @@ type entry struct {
 	relayedTrees overlay.TreeSet
 	// takeGeneration is the proposal's generation in which TakeBatches consumed the batch, or 0.
 	takeGeneration uint64
-	offeredIn      *inclusionState
 	isRemoved      bool
 }
 
@@ -70,7 +72,6 @@ type firmQueue struct {
 	takeIndex, takenBytes int
 	// arrivalIndex is the cursor of TakeBatches in allByArrival.
 	arrivalIndex    int
-	takenUsage      shareUsage
 	hasSkippedEntry bool
 
 	// forwardIndex is the cursor of the forwarder in submitted.
@@ -84,8 +85,8 @@ type firmQueue struct {
 	isThrottled bool
 }
 
-func (m *Mempool) getFirmQueue(batch *types.Batch) *firmQueue {
-	firm := batch.Signers[0].Firm
+func (m *Mempool) getFirmQueue(batch *types.Bundle) *firmQueue {
+	firm := batch.GetFirm()
 	queue := m.firms[firm]
 	if queue == nil {
 		queue = &firmQueue{firm: firm}
@@ -95,10 +96,10 @@ func (m *Mempool) getFirmQueue(batch *types.Batch) *firmQueue {
 	return queue
 }
 
-func (m *Mempool) addEntry(batch *types.Batch, key broadcast.Key) *entry {
+func (m *Mempool) addEntry(batch *types.Bundle, key broadcast.Key) *entry {
 	queue := m.getFirmQueue(batch)
 	added := &entry{batch: batch, key: key, queue: queue}
-	m.entries[batch.ID], m.entriesByKey[key] = added, added
+	m.entries[batch.GetDigest()], m.entriesByKey[key] = added, added
 	index := sort.Search(len(queue.all), func(index int) bool { return len(queue.all[index].batch.Attestations) > len(batch.Attestations) })
 	queue.all, queue.takeIndex = slices.Insert(queue.all, index, added), min(queue.takeIndex, index)
 	queue.allByArrival = append(queue.allByArrival, added)
@@ -115,7 +116,7 @@ func (m *Mempool) compactQueues() {
 		queue.takeIndex, queue.arrivalIndex, queue.forwardIndex = 0, 0, 0
 		for _, pending := range queue.all {
 			if pending.isRemoved {
-				delete(m.entries, pending.batch.ID)
+				delete(m.entries, pending.batch.GetDigest())
 				delete(m.entriesByKey, pending.key)
 				continue
 			}

@@ -38,7 +38,7 @@ type receivedBatch struct {
 	sender *sourceQueue
 	tree   overlay.Tree
 	// decoded is nil until the batch is decoded, and stays nil for one that is stored already.
-	decoded *types.Batch
+	decoded *types.Bundle
 }
 
 // HandleMessage queues the message of an entry node for verification in the background. It drops the message if the
@@ -139,7 +139,7 @@ func (m *Mempool) decodeBatches(received []receivedBatch) (kept []receivedBatch)
 		}
 		if !isKnown {
 			var err error
-			if next.decoded, err = types.DecodeBatch(next.Bytes); err != nil {
+			if next.decoded, err = types.DecodeBundle(next.Bytes); err != nil {
 				m.muteSource(next.sender)
 				m.config.Broadcast.ReportInvalidBatch(next.Key)
 				continue
@@ -158,7 +158,7 @@ func (m *Mempool) checkAdmission(received *receivedBatch) bool {
 	err := m.config.CheckBatch(received.decoded)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if errors.Is(err, chain.ErrBatchEarly) && received.decoded.CheckedHeight <= m.committedHeight+maxHeightsAhead {
+	if errors.Is(err, chain.ErrBatchEarly) && received.decoded.Batches[0].CheckedHeight <= m.committedHeight+maxHeightsAhead {
 		err = nil
 	}
 	if err == nil && m.hasReceivedSpace(received) {
@@ -178,7 +178,7 @@ func (m *Mempool) checkAdmission(received *receivedBatch) bool {
 // firm that could fill its share with others would cost an honest proposer its round.
 func (m *Mempool) hasReceivedSpace(received *receivedBatch) bool {
 	batch, limit := received.decoded, m.config.MaxReceivedBytes
-	if batch.CheckedHeight > m.committedHeight {
+	if batch.Batches[0].CheckedHeight > m.committedHeight {
 		limit /= 2
 	}
 	fitsShare := func() bool {
@@ -207,14 +207,14 @@ func (m *Mempool) removeInadmissible(queue *firmQueue) {
 	}
 }
 
-func (m *Mempool) hasRelaySpace(queue *firmQueue, batch *types.Batch) bool {
+func (m *Mempool) hasRelaySpace(queue *firmQueue, batch *types.Bundle) bool {
 	limit := maxRelayedBytes * bits.OnesCount8(uint8(m.config.Overlay.GetTopology().RootTrees))
 	return ratelimit.FitsFairShare(getCost(batch), queue.relayedBytes, m.relayedBytes, limit)
 }
 
 // verifyBatches drops the decoded batches that have an invalid signature.
 func (m *Mempool) verifyBatches(received []receivedBatch) []receivedBatch {
-	var batches []*types.Batch
+	var batches []*types.Bundle
 	var indexes []int
 	for index, next := range received {
 		if next.decoded != nil {
@@ -249,18 +249,13 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 	now := m.config.Loop.GetMonotonicTime()
 	for _, received := range verified {
 		stored := m.entriesByKey[received.Key]
-		if isNew := stored == nil && received.decoded != nil; isNew && m.findAttestedEntry(received.decoded.ID) != nil {
-			// A proposer must keep its copy until the block, as it would keep the offered one.
-			otherCopy := m.entries[received.decoded.ID]
-			otherCopy.expiryTime = now + receivedLifetime
-			m.offerCopyIfOverdue(otherCopy, received.decoded, received.Key)
-		} else if isNew && m.hasReceivedSpace(&received) {
+		if isNew := stored == nil && received.decoded != nil; isNew && m.hasReceivedSpace(&received) {
 			stored = m.addEntry(received.decoded, received.Key)
 			stored.expiryTime = now + receivedLifetime
 			stored.queue.receivedBytes += getCost(stored.batch)
 			m.receivedBytes += getCost(stored.batch)
 			m.statistics.ReceivedBatches++
-			if m.offerIfOverdue(stored); received.tree == noTree {
+			if received.tree == noTree {
 				continue
 			}
 		}
@@ -270,7 +265,6 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 			received.sender.chargeWaste(now, len(received.Bytes))
 		}
 	}
-	m.sendOffers()
 	m.mutex.Unlock()
 	for tree, batches := range relayed {
 		if len(batches) > 0 {

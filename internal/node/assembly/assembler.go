@@ -37,10 +37,10 @@ type Config struct {
 	Broadcast *broadcast.Service
 	Mempool   *mempool.Mempool
 	Evidence  EvidenceSource
-	// VerifyBatches is signatures.Verifier.VerifyBatches.
-	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
-	// CheckAttestations is chain.State.CheckAttestations.
-	CheckAttestations func(*types.Batch) error
+	// VerifyBundles is signatures.Verifier.VerifyBundles.
+	VerifyBundles func([]*types.Bundle) (invalidIndexes []int)
+	// CheckAttesters is chain.State.CheckAttesters.
+	CheckAttesters func(*types.Bundle) error
 	// OnChecked receives the verdict on a loaded block. block is nil if its parts do not decode.
 	OnChecked func(header *types.Header, block *types.Block, check consensus.BlockCheck)
 	// OnExecuted receives the result that Execute asked for.

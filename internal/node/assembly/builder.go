@@ -22,9 +22,6 @@ const (
 	// initialBudgetShare is the share of the block's limits that is available at once; getBudgetShare
 	// opens the rest. See journal/block-streaming.md.
 	initialBudgetShare = 0.15
-	// blockBytesPerFirmSignature derives a firm's signature limit from MaxBlockBytes: half of a default block's signatures.
-	// At the mempool's cost of a signature that is half of the block, which is more than the inclusion rule owes a firm.
-	blockBytesPerFirmSignature = 512
 	// minStreamDuration is the shortest time in which a whole block is published.
 	minStreamDuration = 600 * time.Millisecond
 	// maxOvertime is how long a proposer that started late keeps streaming its backlog after the due time.
@@ -61,9 +58,8 @@ type draft struct {
 	// weight is the sum of the batches' weights, and of the slices' counts.
 	weight, signatureCount int
 	budget                 *types.BlockBudget
-	// firmSignatureCounts is by the firm of the first signer.
-	firmSignatureCounts  map[types.FirmID]int
-	lastDeferredDeadline types.Time
+	work                   types.Work
+	lastDeferredDeadline   types.Time
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -120,13 +116,9 @@ func (b *Builder) continueDraft(current *draft) {
 	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
 }
 
-// isAwaitingOffers holds back a block that was due before it was begun, as after a lost round, until this node has
-// verified its pool and has what the voters offer.
+// isAwaitingOffers holds back a block that was due before it was begun, until this node has verified its pool.
 func (b *Builder) isAwaitingOffers(current *draft, now time.Duration) bool {
-	if current.round > 0 && now < b.roundStartedAt+mempool.OfferTime {
-		return true
-	}
-	return now < current.startedAt+maxOvertime && b.assembler.config.Mempool.IsAwaitingBatches(current.round > 0)
+	return now < current.startedAt+maxOvertime && b.assembler.config.Mempool.IsAwaitingBatches()
 }
 
 // getBudgetShare returns the share of the block's limits that may be used by now. It bounds the rate,
@@ -140,6 +132,9 @@ func (d *draft) getBudgetShare(now time.Duration) float64 {
 
 // cutSlices publishes the waiting batches that fit budgetShare of the block's limits, and reports whether they used it up.
 func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
+	if current.view.IsProtocol4Due {
+		return false
+	}
 	parameters := &current.view.Parameters
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	// However small the limits are, the largest batch must be able to enter a block.
@@ -155,15 +150,15 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
 			min(types.MaxSliceBytes, maxBytes-current.weight), maxSignatures-current.signatureCount)
 		takenCount := len(batches)
-		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.tryAdd(batch) })
+		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Bundle) bool { return !current.tryAdd(batch) })
 		previousWeight, hasDropped := current.weight, len(batches) < takenCount
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
-			slice := types.NewSlice(batches[:batchCount:batchCount])
-			if batches = batches[batchCount:]; current.weight+getSliceWeight(slice) <= int(parameters.MaxBlockBytes) {
+			slice := types.NewBundleSlice(batches[:batchCount:batchCount])
+			if batches = batches[batchCount:]; current.weight+len(slice.Bytes) <= int(parameters.MaxBlockBytes) {
 				b.publishPart(current, uint32(len(current.slices)), &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isVerified: true})
 				current.slices = append(current.slices, slice)
-				current.weight += getSliceWeight(slice)
+				current.weight += len(slice.Bytes)
 				current.signatureCount += slice.GetSignatureCount()
 			}
 		}
@@ -175,42 +170,32 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	return 10*current.weight > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
 }
 
-// tryAdd charges batch to the row budget and to its firm's signature limit, or returns false. Without that limit one firm
-// keeps every validator verifying until the block is due, which delays the votes.
-func (d *draft) tryAdd(batch *types.Batch) bool {
-	firm, limit := batch.Signers[0].Firm, int(d.view.Parameters.MaxBlockBytes/blockBytesPerFirmSignature)
-	if d.firmSignatureCounts[firm] >= limit || !d.budget.TryAdd(batch) {
+// tryAdd charges bundle to the block's work, or returns false.
+func (d *draft) tryAdd(bundle *types.Bundle) bool {
+	if bundle.IsLegacy() {
+		return d.budget.TryAdd(bundle.Batches...)
+	}
+	if d.work+bundle.GetWork() > d.view.Parameters.MaxBlockWork {
 		return false
 	}
-	if d.firmSignatureCounts == nil {
-		d.firmSignatureCounts = map[types.FirmID]int{}
-	}
-	d.firmSignatureCounts[firm] += len(batch.Signers)
+	d.work += bundle.GetWork()
 	return true
-}
-
-func getSliceWeight(slice *types.Slice) int {
-	weight := binary.MaxVarintLen32
-	for _, batch := range slice.Batches {
-		weight += batch.GetWeight()
-	}
-	return weight
 }
 
 // omitExpiringActions removes each action whose deadline falls between the parent's time and this block's.
 // Execution knows only the parent's time, which after a stall is long past. A later block takes the
 // action, and refuses it as expired. It also removes the actions up to current.lastDeferredDeadline.
-func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []*types.Batch {
+func (b *Builder) omitExpiringActions(current *draft, batches []*types.Bundle) []*types.Bundle {
 	directory, _ := b.assembler.config.State.GetDirectory()
 	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
-	return slices.DeleteFunc(batches, func(batch *types.Batch) bool {
-		deadline, isFound := directory.FindDeadline(batch)
+	return slices.DeleteFunc(batches, func(batch *types.Bundle) bool {
+		deadline, isFound := directory.FindDeadline(batch.Batches[0])
 		return isFound && current.view.Context.ParentTime < deadline && deadline <= max(blockTime, current.view.Context.ParentTime+1, current.lastDeferredDeadline)
 	})
 }
 
 // countSliceBatches returns the length of the longest non-empty prefix of batches within targetSliceBytes.
-func countSliceBatches(batches []*types.Batch) int {
+func countSliceBatches(batches []*types.Bundle) int {
 	size := 0
 	for index, batch := range batches {
 		if size += binary.MaxVarintLen32 + len(batch.Bytes); size > targetSliceBytes && index > 0 {

@@ -47,8 +47,8 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 		if entry.slice == nil {
 			entry.slice, entry.err = types.ReadSlice(codec.NewReader(entry.data), entry.hash)
 		}
-		for index := 0; entry.err == nil && index < len(entry.slice.Batches); index++ {
-			entry.err = a.config.CheckAttestations(entry.slice.Batches[index])
+		for index := 0; entry.err == nil && index < len(entry.slice.Bundles); index++ {
+			entry.err = a.config.CheckAttesters(entry.slice.Bundles[index])
 		}
 		if entry.err == nil {
 			a.config.Mempool.MarkIncluded(height, entry.slice)
@@ -60,16 +60,16 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 
 // verifySlices checks the unverified signatures of entries together, and sets the err of each part with an invalid one.
 func (a *Assembler) verifySlices(entries []*part) {
-	var batches []*types.Batch
+	var bundles []*types.Bundle
 	var owners []*part
 	for _, entry := range entries {
 		if entry.err == nil && !entry.isVerified {
-			for _, batch := range entry.slice.Batches {
-				batches, owners = append(batches, batch), append(owners, entry)
+			for _, bundle := range entry.slice.Bundles {
+				bundles, owners = append(bundles, bundle), append(owners, entry)
 			}
 		}
 	}
-	for _, index := range a.config.VerifyBatches(batches) {
-		owners[index].err = fmt.Errorf("batch %s: %w", batches[index].ID, types.ErrInvalidSignature)
+	for _, index := range a.config.VerifyBundles(bundles) {
+		owners[index].err = fmt.Errorf("bundle %s: %w", bundles[index].ID, types.ErrInvalidSignature)
 	}
 }

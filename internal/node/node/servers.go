@@ -23,7 +23,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	batchBundler := bundler.New(bundler.Config{
 		State: n.replica.State, History: n.history, NodeKey: n.home.NodeKey, GetQuorumDelay: n.prober.GetQuorumDelay,
 		FetchAttestations: n.referenceService.FetchAttestations,
-		SubmitBundle:      func(bundle *types.Bundle) error { return n.replica.Mempool.Submit(bundle.Batches[0]) },
+		SubmitBundle:      n.replica.Mempool.SubmitBundle,
 	})
 	defer batchBundler.Close()
 	dependencies := api.Dependencies{

@@ -28,39 +28,36 @@ func (r *Replica) buildDataPath() {
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
 		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self,
-		VerifyBatches: r.Signatures.VerifyBatches, CheckBatch: r.checkBatch,
+		VerifyBatches: r.Signatures.VerifyBundles, CheckBatch: r.checkBatch,
 	})
 }
 
 // checkBatch also checks the attestations of an early batch, because the mempool keeps such a batch.
-func (r *Replica) checkBatch(batch *types.Batch) error {
-	err := r.State.CheckBatch(batch)
+func (r *Replica) checkBatch(batch *types.Bundle) error {
+	err := r.State.CheckBundle(batch)
+	if r.config.IgnoresAttestations && errors.Is(err, chain.ErrUnattested) {
+		return nil
+	}
 	if err != nil && !errors.Is(err, chain.ErrBatchEarly) {
 		return err
 	}
 	return cmp.Or(r.checkAttestations(batch), err)
 }
 
-func (r *Replica) checkAttestations(batch *types.Batch) error {
+func (r *Replica) checkAttestations(batch *types.Bundle) error {
 	if r.config.IgnoresAttestations {
 		return nil
 	}
-	return r.State.CheckAttestations(batch)
+	return r.State.CheckAttesters(batch)
 }
 
 // announceRound tells the mempool of a new position.
 func (r *Replica) announceRound(effect consensus.EnterRound) {
 	self, number := r.config.NodeKey.GetPublicKey(), effect.Position.Round
-	round := mempool.Round{
+	r.Mempool.EnterRound(mempool.Round{
 		Height: effect.Position.Height, Number: number, Proposer: r.view.Validators.GetValidator(r.view.GetProposer(number)).NodeKey,
-		DueAt: effect.DueAt, IsAboutToPropose: r.view.IsAboutToPropose(self, number), MaxBlockBytes: int(r.view.Parameters.MaxBlockBytes),
-		MaxBlockSignatures: int(r.view.Parameters.MaxBlockSignatures),
-		NextProposer:       r.view.Validators.GetValidator(r.view.PredictNextProposer(0)).NodeKey,
-	}
-	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
-		round.FirmCount = len(r.State.GetFirms())
-	}
-	r.Mempool.EnterRound(round)
+		IsAboutToPropose: r.view.IsAboutToPropose(self, number),
+	})
 }
 
 // getSiteCollectors returns the roots of one tree, if it has several.

@@ -8,14 +8,20 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// signAndAttest returns a batch of one signer that a mempool takes without the API. The validator of home attests it.
-func signAndAttest(body *types.BatchBody, key *crypto.Ed25519PrivateKey, home *config.Home) (*types.Batch, error) {
+// signAndAttest returns the bundle of a batch of one signer that a mempool takes without the API. The validator of home attests it.
+func signAndAttest(body *types.BatchBody, key *crypto.Ed25519PrivateKey, home *config.Home) (*types.Bundle, error) {
 	chainID := home.Genesis.GetChainID()
 	batch, err := body.Sign(chainID, key)
 	if err != nil {
 		return nil, err
 	}
-	return batch.WithAttestations(types.NewAttestation(chainID, batch.ID, body.Signers[0].Firm, home.NodeKey))
+	if home.Genesis.Version >= uint8(types.Protocol4) {
+		return types.NewBundle(chainID, home.NodeKey, []*types.Batch{batch})
+	}
+	if batch, err = batch.WithAttestations(types.NewAttestation(chainID, batch.ID, body.Signers[0].Firm, home.NodeKey)); err != nil {
+		return nil, err
+	}
+	return batch.AsLegacyBundle(), nil
 }
 
 // loadFirmHome returns the home of the first validator of firm.

@@ -87,7 +87,7 @@ func (e *exhauster) runAttack(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			_ = e.replica.Load().Mempool.Submit(batch) // An overloaded node refuses it.
+			_ = e.replica.Load().Mempool.SubmitBundle(batch) // An overloaded node refuses it.
 		}
 	}
 	return nil
@@ -139,7 +139,7 @@ func (e *exhauster) newUnknownKeyMessage() (body []byte, _ error) {
 }
 
 // signFailingRows returns a batch of short rows that debit no account of signer's firm, but use their references.
-func (e *exhauster) signFailingRows(signer types.Signer, key *crypto.Ed25519PrivateKey, referencePrefix string, rowCount int) (*types.Batch, error) {
+func (e *exhauster) signFailingRows(signer types.Signer, key *crypto.Ed25519PrivateKey, referencePrefix string, rowCount int) (*types.Bundle, error) {
 	view := e.replica.Load().State.GetView()
 	body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: view.GetHeight() - 1, Signers: []types.Signer{signer}}
 	for row := range rowCount {

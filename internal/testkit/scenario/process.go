@@ -135,11 +135,11 @@ func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 		current := p.plan.Load()
 		split := p.getSplit()
 		if split != nil && p.getHeight() == split.Height && !slices.Contains(split.SecondSide, p.self) {
-			batch, err := types.DecodeBatch(split.FirstSideBatch)
+			batch, err := types.DecodeBundle(split.FirstSideBatch)
 			if err != nil {
 				return err
 			}
-			_ = p.replica.Load().Mempool.Submit(batch) // It is refused once it is held or committed.
+			_ = p.replica.Load().Mempool.SubmitBundle(batch) // It is refused once it is held or committed.
 		}
 		if !p.isFaulty {
 			continue

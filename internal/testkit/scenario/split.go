@@ -204,7 +204,7 @@ func (r *run) collectFork(staged *fork) (err error) {
 }
 
 // signTransfer returns a batch that moves amount between two accounts of the workload.
-func (r *run) signTransfer(reference string, amount types.Amount, checkedHeight types.Height) (*types.Batch, error) {
+func (r *run) signTransfer(reference string, amount types.Amount, checkedHeight types.Height) (*types.Bundle, error) {
 	accounts, err := tablefile.ReadFile(filepath.Join(r.getWorkPath(workloadName), bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts)
 	if err != nil {
 		return nil, err

@@ -57,11 +57,11 @@ func (p *process) runTwin(ctx context.Context) error {
 		case <-time.After(planPollInterval):
 		}
 	}
-	batch, err := types.DecodeBatch(p.plan.Load().Split.SecondSideBatch)
+	batch, err := types.DecodeBundle(p.plan.Load().Split.SecondSideBatch)
 	if err != nil {
 		return err
 	}
-	if err := twin.Mempool.Submit(batch); err != nil {
+	if err := twin.Mempool.SubmitBundle(batch); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(p.home.Directory, twinReadyName), nil, 0o600); err != nil {

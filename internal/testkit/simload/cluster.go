@@ -132,7 +132,7 @@ func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location 
 		Genesis: c.Chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.Chain.OpenAccountsFile()), nil },
 		FS:               disk, DataDirectory: dataDirectory, Network: started.Endpoint, NewLoop: started.newLoop,
-		Store: storeOptions, SnapshotInterval: 1 << 30, IgnoresAttestations: true,
+		Store: storeOptions, SnapshotInterval: 1 << 30,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	config.Hooks.OnCommit = func(result *chain.Result, certificate types.Certificate) {

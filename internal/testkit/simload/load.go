@@ -91,7 +91,7 @@ func (c *Cluster) submitBatch(entry *Node, transferCount int) {
 		c.report.BatchCount++
 	}
 	// A refused batch stays unconfirmed.
-	if entry.Mempool.Submit(batch) == nil {
+	if entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.State.GetView().Protocol, entry.Endpoint.Label, []*types.Batch{batch})) == nil {
 		c.submissions[batch.ID], entry.pending = submitted, append(entry.pending, submitted)
 	}
 }

@@ -15,10 +15,10 @@ const forgedReference = "forged"
 // newCompliantBody returns the slices of a valid block, with the pending batches that the adversary does not censor.
 func (a *adversary) newCompliantBody(view *schedule.View, round types.Round) []*types.Slice {
 	c := a.cluster
-	var batches []*types.Batch
+	var batches []*types.Bundle
 	for _, admitted := range c.inclusion.pending {
-		if admitted.CheckedHeight < view.GetHeight() && !a.censored.contains(admitted.entry.identity) && !c.hasVoidAttestations(admitted.Batch, view) {
-			batches = append(batches, admitted.Batch)
+		if admitted.Batches[0].CheckedHeight < view.GetHeight() && !a.censored.contains(admitted.entry.identity) && !c.hasVoidAttestations(admitted.Bundle, view) {
+			batches = append(batches, admitted.Bundle)
 		}
 	}
 	if a.strategy.withholdsSlice {
@@ -27,7 +27,7 @@ func (a *adversary) newCompliantBody(view *schedule.View, round types.Round) []*
 	if len(batches) == 0 {
 		return nil
 	}
-	slice := types.NewSlice(batches)
+	slice := types.NewBundleSlice(batches)
 	c.findProposer(view, round).dataPath.offerPart(view, round, 0, slice.Bytes, !a.strategy.withholdsSlice)
 	return []*types.Slice{slice}
 }
@@ -54,11 +54,11 @@ func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlice
 	c := a.cluster
 	for range min(c.Random.IntN(3), len(c.workload.batches)) {
 		recent := c.workload.batches[max(0, len(c.workload.batches)-4):]
-		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{drawElement(c.Scheduler, recent...), drawElement(c.Scheduler, recent...)}))
+		blockSlices = append(blockSlices, types.NewBundleSlice([]*types.Bundle{drawElement(c.Scheduler, recent...), drawElement(c.Scheduler, recent...)}))
 	}
 	switch c.Random.IntN(8) {
 	case 0:
-		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{a.forgeProposedBatch(view, round)}))
+		blockSlices = append(blockSlices, types.NewBundleSlice([]*types.Bundle{a.forgeProposedBatch(view, round)}))
 	case 1:
 		evidence = a.forgeEvidence(view)
 	}

@@ -55,7 +55,7 @@ func (a *adversary) attachDataPath(own *node) {
 	})
 	path.mempool = mempool.New(mempool.Config{
 		Loop: loop, Network: path, Overlay: path.overlay, Self: own.peerID, Broadcast: path.broadcast,
-		VerifyBatches: signatures.NewVerifier(c.chain.ID).VerifyBatches, CheckBatch: func(*types.Batch) error { return nil },
+		VerifyBatches: signatures.NewVerifier(c.chain.ID).VerifyBundles, CheckBatch: func(*types.Bundle) error { return nil },
 	})
 	own.dataPath, own.endpoint.Handlers[transport.Overlay] = path, path.overlay.HandleMessage
 	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
@@ -122,11 +122,11 @@ func (p *dataPath) offerPart(view *schedule.View, round types.Round, index int, 
 }
 
 // showBatch sends batch to audience alone, both as its entry node and as a relay of every tree.
-func (p *dataPath) showBatch(batch *types.Batch, audience keySet) {
+func (p *dataPath) showBatch(batch *types.Bundle, audience keySet) {
 	const audienceDuration = 400 * time.Millisecond
 	p.audience = audience
 	p.adversary.cluster.Schedule(audienceDuration, func() { p.audience = 0 })
-	_ = p.mempool.Submit(batch) // A refusal only spares the honest nodes.
+	_ = p.mempool.SubmitBundle(batch) // A refusal only spares the honest nodes.
 	for tree := range overlay.Tree(overlay.TreeCount) {
 		p.broadcast.Relay(tree, []broadcast.Batch{broadcast.NewBatch(batch.Bytes)})
 	}

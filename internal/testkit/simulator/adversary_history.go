@@ -147,7 +147,7 @@ func (a *adversary) forgeBlock(state *chain.State, minTime types.Time) (servedBl
 	c, view := a.cluster, state.GetView()
 	var blockSlices []*types.Slice
 	if c.drawChance(0.3) {
-		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{a.cluster.attestBatch(a.forgeBatch(view), 0)}))
+		blockSlices = append(blockSlices, types.NewBundleSlice([]*types.Bundle{a.cluster.attestBatch(a.forgeBatch(view), 0)}))
 	}
 	block := types.NewBlock(view.Context, max(view.Context.ParentTime, minTime)+1+types.Time(c.Random.IntN(500)), uint16(view.GetProposer(0)), blockSlices, nil, nil)
 	result, err := state.ExecuteBlock(block)

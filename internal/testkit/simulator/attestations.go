@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -16,16 +17,16 @@ func (c *cluster) requiresAttestations(view *schedule.View) bool {
 	return view.Protocol >= types.Protocol3
 }
 
-// attestBatch returns batch with attestations that count in the height after its checked height: that of an own validator,
-// or those of random witnesses. Each copyNumber selects them anew.
-func (c *cluster) attestBatch(batch *types.Batch, copyNumber uint64) *types.Batch {
-	view := c.commits.views[batch.CheckedHeight+1]
-	if view == nil || !c.requiresAttestations(view) {
-		return batch
+// attestBatch returns a bundle of batch that counts in the height after its checked height: that of an own validator,
+// or one that random witnesses attest. Each copyNumber selects them anew.
+func (c *cluster) attestBatch(batch *types.Batch, copyNumber uint64) *types.Bundle {
+	view, batches := cmp.Or(c.commits.views[batch.CheckedHeight+1], c.commits.views[c.commits.tip+1]), []*types.Batch{batch}
+	if !c.requiresAttestations(view) {
+		return batch.AsLegacyBundle()
 	}
 	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(batch.ID[:]), copyNumber))
 	ownFirm, rule := c.chain.Genesis.Firms[batch.GetRowFirm(0)].Name, types.NewWitnessRule(view.Validators, nil)
-	var attestations []types.Attestation
+	var witnesses []int
 	var firms []string
 	for _, nodeIndex := range random.Perm(len(c.nodes)) {
 		identity := c.nodes[nodeIndex].identity
@@ -35,27 +36,23 @@ func (c *cluster) attestBatch(batch *types.Batch, copyNumber uint64) *types.Batc
 		}
 		firm := view.Validators.GetValidator(index).Firm
 		if firm == ownFirm {
-			return modelchain.Must(batch.WithAttestations(c.signAttestation(batch, identity)))
+			return c.chain.SignBundle(view.Protocol, identity, batches)
 		}
 		if !slices.Contains(firms, firm) {
-			attestations, firms = append(attestations, c.signAttestation(batch, identity)), append(firms, firm)
+			witnesses, firms = append(witnesses, identity), append(firms, firm)
 		}
 	}
-	return modelchain.Must(batch.WithAttestations(attestations...))
-}
-
-// signAttestation is types.NewAttestation without randomness.
-func (c *cluster) signAttestation(batch *types.Batch, identity int) types.Attestation {
-	key := modelchain.GetNodeKey(identity)
-	attestation := types.Attestation{Firm: batch.GetRowFirm(0), NodeKey: key.GetPublicKey()}
-	attestation.Signature = key.Sign(attestation.GetSignatureCheck(c.chain.ID, batch.ID).Message)
-	return attestation
+	return c.chain.SignBundle(view.Protocol, witnesses[0], batches, witnesses...)
 }
 
 // hasVoidAttestations reports whether a change of the protocol or the validators has left batch without attestations that count in view.
-func (c *cluster) hasVoidAttestations(batch *types.Batch, view *schedule.View) bool {
+func (c *cluster) hasVoidAttestations(batch *types.Bundle, view *schedule.View) bool {
+	if batch.IsLegacy() && view.Protocol >= types.Protocol4 {
+		return true
+	}
 	if len(batch.Attestations) == 0 {
-		return c.requiresAttestations(view)
+		index, isValidator := view.Validators.FindNodeKey(batch.EntryNode)
+		return c.requiresAttestations(view) && (!isValidator || view.Validators.GetValidator(index).Firm != c.chain.Genesis.Firms[batch.GetFirm()].Name)
 	}
 	var firms []string
 	for _, attestation := range batch.Attestations {
@@ -69,17 +66,26 @@ func (c *cluster) hasVoidAttestations(batch *types.Batch, view *schedule.View) b
 }
 
 // forgeProposedBatch returns, by the position, the batch of forgeBatch, or a validly signed one with no attestation or a forged one.
-func (a *adversary) forgeProposedBatch(view *schedule.View, round types.Round) *types.Batch {
+func (a *adversary) forgeProposedBatch(view *schedule.View, round types.Round) *types.Bundle {
 	c, variant := a.cluster, (uint64(view.GetHeight())+uint64(round))%3
 	if variant == 0 || !c.requiresAttestations(view) {
 		return c.attestBatch(a.forgeBatch(view), 0)
 	}
 	c.counts["proposal without valid attestations"]++
 	batch := c.chain.SignTransfers(view.GetHeight()-1, types.Transfer{Credit: 1, Amount: 1, Reference: forgedReference})
-	attestations := c.attestBatch(batch, 0).Attestations
-	if variant == 1 || len(attestations) == 0 {
-		return batch
+	bundle := c.attestBatch(batch, 0)
+	if variant == 1 && bundle.IsLegacy() {
+		return batch.AsLegacyBundle()
 	}
-	attestations[0].Signature[0] ^= 1
-	return modelchain.Must(batch.WithAttestations(attestations...))
+	if variant == 1 {
+		const unknownIdentity = 1000
+		return c.chain.SignBundle(view.Protocol, unknownIdentity, bundle.Batches)
+	}
+	if bundle.IsLegacy() || len(bundle.Attestations) == 0 {
+		bundle.Bytes[len(bundle.Bytes)-40] ^= 1
+		return modelchain.Must(types.DecodeBundle(bundle.Bytes))
+	}
+	entry := c.findNode(bundle.EntryNode)
+	bundle.Attestations[0].Signature[0] ^= 1
+	return modelchain.Must(types.NewBundle(c.chain.ID, modelchain.GetNodeKey(entry.identity), bundle.Batches, bundle.Attestations...))
 }

@@ -80,12 +80,12 @@ func (c *cluster) checkCommitsResume(height types.Height) bool {
 }
 
 func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
-	var batch *types.Batch
+	var batch *types.Bundle
 	var position types.Position
 	var signingProtocol types.ProtocolVersion
 	return c.pollUntil(recoveryTimeout, "a transfer is acknowledged", func() bool {
 		if batch != nil && position.Height == 0 {
-			position, _ = entry.replica.State.FindBatch(batch.ID)
+			position, _ = entry.replica.State.FindBatch(batch.Batches[0].ID)
 		}
 		if position.Height != 0 {
 			entry.replica.RequestConfirm(position.Height)
@@ -95,10 +95,10 @@ func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
 		// Faulty proposers can outlast a short window, and the upgrade to protocol 3 ends one; the client then signs again.
 		view := entry.replica.State.GetView()
 		hasCrossedUpgrade := signingProtocol < types.Protocol3 && view.Protocol >= types.Protocol3
-		if batch == nil || c.hasVoidAttestations(batch, view) || !batch.IsInWindow(view.GetHeight(), view.Parameters.ReferenceWindow) ||
-			(hasCrossedUpgrade && errors.Is(entry.replica.State.CheckBatch(batch), chain.ErrBatchExpired)) {
+		if batch == nil || c.hasVoidAttestations(batch, view) || !batch.Batches[0].IsInWindow(view.GetHeight(), view.Parameters.ReferenceWindow) ||
+			(hasCrossedUpgrade && errors.Is(entry.replica.State.CheckBundle(batch), chain.ErrBatchExpired)) {
 			batch, signingProtocol = c.workload.newBatch(entry.getTip()), view.Protocol
-			if entry.replica.Mempool.Submit(batch) != nil {
+			if entry.replica.Mempool.SubmitBundle(batch) != nil {
 				batch = nil
 			}
 		}

@@ -84,7 +84,7 @@ func (w *workload) submitReconfiguration(planned *reconfiguration) {
 				Kind: types.ActionBatch, CheckedHeight: entry.getTip(), Signers: []types.Signer{{Key: key.GetPublicKey()}},
 				ActionReference: fmt.Sprint("reconfiguration ", entry.getTip()), Action: payload,
 			}
-			_ = entry.replica.Mempool.Submit(c.attestBatch(modelchain.Must(body.Sign(c.chain.ID, key)), 0))
+			_ = entry.replica.Mempool.SubmitBundle(c.attestBatch(modelchain.Must(body.Sign(c.chain.ID, key)), 0))
 		}
 		if !w.isStopped {
 			c.Schedule(3*time.Second, submit)

@@ -16,7 +16,7 @@ type workload struct {
 	cluster        *cluster
 	referenceCount int
 	// batches holds what clients have submitted, which the adversary can replay.
-	batches   []*types.Batch
+	batches   []*types.Bundle
 	isStopped bool
 }
 
@@ -38,7 +38,7 @@ func (w *workload) makeRequests(meanGap time.Duration) {
 
 // newBatch returns a batch in which many rows fail: amounts are near the balances, and one account
 // does not exist.
-func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
+func (w *workload) newBatch(checkedHeight types.Height) *types.Bundle {
 	c := w.cluster
 	accountCount := len(c.chain.Accounts)
 	debit := types.AccountID(c.Random.IntN(accountCount))
@@ -54,10 +54,10 @@ func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
 }
 
 // newConflictingBatch returns another batch with the references of batch.
-func (w *workload) newConflictingBatch(batch *types.Batch) *types.Batch {
-	transfers := slices.Clone(batch.Transfers)
+func (w *workload) newConflictingBatch(batch *types.Bundle) *types.Bundle {
+	transfers := slices.Clone(batch.Batches[0].Transfers)
 	transfers[0].Amount++
-	return w.cluster.attestBatch(w.cluster.chain.SignTransfers(batch.CheckedHeight, transfers...), 0)
+	return w.cluster.attestBatch(w.cluster.chain.SignTransfers(batch.Batches[0].CheckedHeight, transfers...), 0)
 }
 
 // submitAuditedBatches gives an honest node a batch about every meanGap, for the check of inclusion.
@@ -68,7 +68,7 @@ func (w *workload) submitAuditedBatches(meanGap time.Duration) {
 	}
 	c.Schedule(c.DrawDuration(0, 2*meanGap), func() {
 		if entry := drawElement(c.Scheduler, c.getHonestNodes()...); entry.getTip() > lastFencedHeight {
-			if batch := w.newBatch(entry.getTip()); entry.replica.Mempool.Submit(batch) == nil {
+			if batch := w.newBatch(entry.getTip()); entry.replica.Mempool.SubmitBundle(batch) == nil {
 				c.inclusion.pending = append(c.inclusion.pending, admittedBatch{batch, entry, c.GetTime()})
 			}
 		}
@@ -81,7 +81,7 @@ func (w *workload) submitTransfers(entry *node) {
 	c := w.cluster
 	batch := w.newBatch(entry.getTip())
 	w.batches = append(w.batches, batch)
-	_ = entry.replica.Mempool.Submit(batch) // A refusal is a legitimate answer.
+	_ = entry.replica.Mempool.SubmitBundle(batch) // A refusal is a legitimate answer.
 	if !c.drawChance(0.3) {
 		return
 	}
@@ -90,7 +90,7 @@ func (w *workload) submitTransfers(entry *node) {
 	}
 	c.Schedule(c.DrawDuration(0, 2*time.Second), func() {
 		if other := drawElement(c.Scheduler, c.nodes...); other.replica != nil {
-			_ = other.replica.Mempool.Submit(c.attestBatch(batch, 1))
+			_ = other.replica.Mempool.SubmitBundle(c.attestBatch(batch.Batches[0], 1))
 		}
 	})
 }
