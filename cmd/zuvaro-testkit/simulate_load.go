@@ -18,7 +18,7 @@ func newSimulateLoadCommand() *cobra.Command {
 	var options simload.Options
 	var load simload.Load
 	var networkName string
-	var brokenPairRate float64
+	var brokenPairRate, uplinkMegabits float64
 	command := &cobra.Command{
 		Use: "simulate-load", Args: cobra.NoArgs,
 		Short: "Measure latency and traffic of many replicas on a simulated network",
@@ -28,6 +28,9 @@ func newSimulateLoadCommand() *cobra.Command {
 			}
 			options.Topology = topologies[networkName]()
 			options.Topology.BrokenPairRate, options.Topology.BrokenPairSeed = brokenPairRate, options.Seed
+			if uplinkMegabits > 0 {
+				options.Topology.UplinkBytesPerSecond = max(int64(uplinkMegabits*1e6/8), 1)
+			}
 			cluster, err := simload.NewCluster(options)
 			if err != nil {
 				return err
@@ -45,6 +48,10 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags.StringVar((*string)(&options.Fault), "fault", "", "what 30% of the power does: drop (relay no block data) or censor (propose empty blocks)")
 	flags.IntVar(&options.ValidatorCount, "validators", 40, "number of validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "validators-per-machine", 1, "number of validators that share a machine")
+	flags.IntVar(&options.CoresPerMachine, "cores", 0, "cores of a machine; with 0, work takes no time")
+	flags.IntVar(&options.SlowMachineCount, "slow-machines", 0, "number of machines whose cores are four times slower")
+	flags.Float64Var(&uplinkMegabits, "uplink-megabits", 0, "uplink of a machine in Mbit/s; with 0, that of --network")
+	flags.IntVar(&load.QuietTransfersPerSecond, "quiet-rate", 0, "transfers a second of the smallest firm, which then takes no part in --rate")
 	flags.BoolVar(&options.SpreadsFirms, "spread-firms", false, "spread each firm's validators over the sites")
 	flags.DurationVar(&options.BlockInterval, "block-interval", time.Second, "block interval")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the powers, the load and the network")

@@ -54,7 +54,8 @@ type Assembler struct {
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount int
 	// receivedPayload is the payload hash of the last loaded block that had all its parts.
-	receivedPayload atomic.Pointer[types.Hash]
+	receivedPayload  atomic.Pointer[types.Hash]
+	executedRowCount atomic.Uint64
 }
 
 // heightWork is discarded at the next height.
@@ -190,3 +191,6 @@ func (a *Assembler) advanceWork() {
 	}
 	a.startJobs(a.work)
 }
+
+// GetExecutedRowCount returns the number of rows executed, in blocks that committed or not. It does not use the loop.
+func (a *Assembler) GetExecutedRowCount() uint64 { return a.executedRowCount.Load() }

@@ -61,6 +61,9 @@ func (a *Assembler) extendRun(work *heightWork, target *run, hash types.Hash) bo
 	}
 	if target.err == nil {
 		target.slices = append(target.slices, entry.slice)
+		for _, batch := range entry.slice.Batches {
+			a.executedRowCount.Add(uint64(batch.GetRowCount()))
+		}
 	}
 	return target.err == nil
 }

@@ -60,6 +60,9 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	})
 }
 
+// GetExecutedRowCount is assembly.Assembler.GetExecutedRowCount.
+func (r *Replica) GetExecutedRowCount() uint64 { return r.assembler.GetExecutedRowCount() }
+
 // getSiteCollectors returns the roots of one tree, if it has several.
 func (r *Replica) getSiteCollectors(position consensus.Position) []transport.PeerID {
 	topology, tree := r.Overlay.GetTopology(), overlay.Tree((uint64(position.Height)+uint64(position.Round))%overlay.TreeCount)

@@ -1,5 +1,5 @@
 // Package simload runs many production replicas under load on a simulated topology, and measures their latency and
-// traffic. Work takes no simulated time, so the results show what the network and the protocol cost.
+// traffic. Without Options.CoresPerMachine work takes no simulated time, so the results show what the network and the protocol cost.
 package simload
 
 import (
@@ -32,6 +32,10 @@ type Options struct {
 	SpreadsFirms  bool
 	BlockInterval time.Duration
 	Fault         Fault
+	// CoresPerMachine, unless it is 0, makes signatures, rows and messages take processor time.
+	CoresPerMachine int
+	// The last SlowMachineCount machines take four times as long.
+	SlowMachineCount int
 }
 
 // Node is one validator.
@@ -46,6 +50,8 @@ type Node struct {
 	TakesNoLoad bool
 	// pending holds the batches that were submitted here and have no confirm certificate here yet.
 	pending []*submission
+	// messageCount counts the messages sent and received.
+	messageCount int
 }
 
 // Cluster is a running deployment. Before Run, a test may stop or pause Nodes, and set Filter.
@@ -62,6 +68,7 @@ type Cluster struct {
 	blockHashes    []types.Hash
 	submissions    map[types.Hash]*submission
 	referenceCount uint64
+	processors     map[int]*simnet.Processor
 	// report is nil outside the measured time of Run.
 	report *Report
 	err    error
@@ -93,13 +100,15 @@ func NewCluster(options Options) (*Cluster, error) {
 		}
 	}
 	c := &Cluster{
-		Scheduler: simnet.NewScheduler(options.Seed), submissions: map[types.Hash]*submission{},
+		Scheduler: simnet.NewScheduler(options.Seed), submissions: map[types.Hash]*submission{}, processors: map[int]*simnet.Processor{},
 		Chain: modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
 	}
 	c.Network = c.NewNetworkOn(options.Topology)
 	c.Network.Intercept = c.interceptMessage
 	for index, fault := range c.drawFaults(options.Fault, powers) {
-		c.startNode(index, firms[index], fault, options.getLocation(index))
+		if c.startNode(index, firms[index], fault, options.getLocation(index)); options.CoresPerMachine > 0 {
+			c.attachProcessor(c.Nodes[index], &options)
+		}
 	}
 	for _, observer := range c.Nodes {
 		for _, peer := range c.Nodes {
@@ -111,8 +120,12 @@ func NewCluster(options Options) (*Cluster, error) {
 	return c, nil
 }
 
+func (o *Options) getMachineCount() int {
+	return (o.ValidatorCount + o.ValidatorsPerMachine - 1) / o.ValidatorsPerMachine
+}
+
 func (o *Options) getLocation(index int) simnet.Location {
-	machineCount := (o.ValidatorCount + o.ValidatorsPerMachine - 1) / o.ValidatorsPerMachine
+	machineCount := o.getMachineCount()
 	if machine := index % machineCount; o.SpreadsFirms {
 		return simnet.Location{Site: machine % len(o.Topology.RoundTrips), Machine: machine}
 	}
@@ -159,7 +172,7 @@ func (c *Cluster) interceptMessage(message *simnet.Message) bool {
 	if c.Nodes[message.From.Label].dropsMessage(message) {
 		return false
 	}
-	if c.report != nil {
+	if c.chargeMessage(message); c.report != nil {
 		c.report.addMessage(message)
 	}
 	return c.Filter == nil || c.Filter(message)

@@ -23,6 +23,8 @@ const (
 // Load is an open-loop workload. Each batch goes once to a running, honest validator, drawn by power.
 type Load struct {
 	TransfersPerSecond, TransfersPerBatch int
+	// QuietTransfersPerSecond, unless it is 0, is the rate of the smallest firm. The others share TransfersPerSecond.
+	QuietTransfersPerSecond int
 	// The load runs for WarmUp before the Duration that is measured.
 	WarmUp, Duration time.Duration
 }
@@ -30,14 +32,18 @@ type Load struct {
 type submission struct {
 	submitTime time.Duration
 	// height is 0 until a block includes the batch. report is nil for a batch of the warm-up.
-	height types.Height
-	report *Report
+	height  types.Height
+	report  *Report
+	isQuiet bool
 }
 
 // Run applies load and waits for its batches. It fails if validators disagree, one halts, or the chain does not start.
 func (c *Cluster) Run(load Load) (*Report, error) {
 	if load.TransfersPerSecond < 1 || load.TransfersPerBatch < 1 || load.TransfersPerBatch > types.MaxBatchTransfers || load.Duration <= 0 {
 		return nil, fmt.Errorf("load is %+v, expected a positive rate and duration, and 1 to %d transfers a batch", load, types.MaxBatchTransfers)
+	}
+	if load.QuietTransfersPerSecond < 0 || (load.QuietTransfersPerSecond > 0 && len(c.Chain.Genesis.Firms) < 2) {
+		return nil, fmt.Errorf("QuietTransfersPerSecond is %d with %d firms, expected 0, or a positive rate and several firms", load.QuietTransfersPerSecond, len(c.Chain.Genesis.Firms))
 	}
 	if !c.RunUntil(startTimeout, func() bool { return len(c.blockHashes) >= startHeight }) {
 		return nil, fmt.Errorf("%d heights were committed in %v, expected %d", len(c.blockHashes), startTimeout, startHeight)
@@ -49,14 +55,24 @@ func (c *Cluster) Run(load Load) (*Report, error) {
 	c.report = nil
 	c.RunUntil(drainTimeout, func() bool { return len(report.latencies) == report.BatchCount })
 	slices.Sort(report.latencies)
+	slices.Sort(report.quietLatencies)
 	return report, c.err
 }
 
 // submitBatches runs for duration, with exponential gaps between the batches.
 func (c *Cluster) submitBatches(load Load, duration time.Duration) {
-	meanGap := float64(time.Second) * float64(load.TransfersPerBatch) / float64(load.TransfersPerSecond)
+	totalRate := load.TransfersPerSecond + load.QuietTransfersPerSecond
+	meanGap := float64(time.Second) * float64(load.TransfersPerBatch) / float64(totalRate)
 	for endTime := c.GetTime() + duration; c.GetTime() < endTime && c.err == nil; {
-		c.submitBatch(c.drawEntryNode(), load.TransfersPerBatch)
+		entry, quietNode := c.drawEntryNode(), c.Nodes[len(c.Nodes)-1]
+		for load.QuietTransfersPerSecond > 0 && entry.Firm == quietNode.Firm {
+			entry = c.drawEntryNode()
+		}
+		isQuiet := load.QuietTransfersPerSecond > 0 && c.Random.IntN(totalRate) < load.QuietTransfersPerSecond
+		if isQuiet {
+			entry = quietNode
+		}
+		c.submitBatch(entry, load.TransfersPerBatch, isQuiet)
 		c.RunFor(min(time.Duration(c.Random.ExpFloat64()*meanGap), endTime-c.GetTime()))
 	}
 }
@@ -78,7 +94,7 @@ func (c *Cluster) drawEntryNode() *Node {
 }
 
 // submitBatch moves money back and forth between the two accounts of the entry node's firm.
-func (c *Cluster) submitBatch(entry *Node, transferCount int) {
+func (c *Cluster) submitBatch(entry *Node, transferCount int, isQuiet bool) {
 	transfers := make([]types.Transfer, transferCount)
 	debit, credit := types.AccountID(entry.Firm), types.AccountID(entry.Firm)+types.AccountID(len(c.Chain.Genesis.Firms))
 	for index := range transfers {
@@ -86,9 +102,11 @@ func (c *Cluster) submitBatch(entry *Node, transferCount int) {
 		transfers[index] = types.Transfer{Debit: debit, Credit: credit, Amount: 1, Reference: fmt.Sprintf("%0*X", referenceLength, c.referenceCount)}
 		debit, credit = credit, debit
 	}
-	batch, submitted := c.Chain.SignTransfers(entry.State.GetView().GetHeight()-1, transfers...), &submission{submitTime: c.GetTime(), report: c.report}
+	batch, submitted := c.Chain.SignTransfers(entry.State.GetView().GetHeight()-1, transfers...), &submission{submitTime: c.GetTime(), report: c.report, isQuiet: isQuiet}
 	if c.report != nil {
-		c.report.BatchCount++
+		if c.report.BatchCount++; isQuiet {
+			c.report.QuietBatchCount++
+		}
 	}
 	// A refused batch stays unconfirmed.
 	if entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.State.GetView().Protocol, entry.Endpoint.Label, []*types.Batch{batch})) == nil {
@@ -120,7 +138,9 @@ func (c *Cluster) recordBlock(block *types.Block, round types.Round) {
 	for _, slice := range block.Slices {
 		for _, batch := range slice.Batches {
 			if included := c.submissions[batch.ID]; included != nil {
-				included.height = block.GetHeight()
+				if included.height = block.GetHeight(); c.report != nil {
+					c.report.ExecutedCount += len(batch.Transfers)
+				}
 				delete(c.submissions, batch.ID)
 			}
 		}
@@ -130,7 +150,7 @@ func (c *Cluster) recordBlock(block *types.Block, round types.Round) {
 func (c *Cluster) handleConfirm(entry *Node, height types.Height) {
 	entry.pending = slices.DeleteFunc(entry.pending, func(waiting *submission) bool {
 		if waiting.height == height && waiting.report != nil {
-			waiting.report.latencies = append(waiting.report.latencies, c.GetTime()-waiting.submitTime)
+			waiting.report.addLatency(c.GetTime()-waiting.submitTime, waiting.isQuiet)
 		}
 		return waiting.height == height
 	})

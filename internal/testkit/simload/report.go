@@ -21,14 +21,16 @@ type Traffic struct{ MessageCount, ByteCount int }
 type Report struct {
 	Duration                                time.Duration
 	BatchCount, HeightCount, LostRoundCount int
+	// ExecutedCount counts the transfers that committed, and QuietBatchCount the quiet firm's part of BatchCount.
+	ExecutedCount, QuietBatchCount int
 	// Traffic is indexed by channel. InterSiteTraffic is the part of its sum that left a site.
 	Traffic          [transport.ChannelCount]Traffic
 	InterSiteTraffic Traffic
 	// LinkCount is the number of ordered pairs of validators that carried a message.
 	LinkCount int
 
-	validatorCount int
-	latencies      []time.Duration
+	validatorCount            int
+	latencies, quietLatencies []time.Duration
 	// isLinkUsed is indexed by sender and recipient, and uplinkBytes by machine.
 	isLinkUsed  []bool
 	uplinkBytes []int
@@ -62,8 +64,27 @@ func (r *Report) addMessage(message *simnet.Message) {
 
 // GetLatency returns a quantile of the time from a batch's submission until its entry node holds the confirm certificate.
 func (r *Report) GetLatency(quantile float64) time.Duration {
-	if rank := max(int(math.Ceil(quantile*float64(r.BatchCount))), 1); rank <= len(r.latencies) {
-		return r.latencies[rank-1]
+	return getQuantile(r.latencies, r.BatchCount, quantile)
+}
+
+// GetQuietLatency is GetLatency for the batches of the quiet firm.
+func (r *Report) GetQuietLatency(quantile float64) time.Duration {
+	return getQuantile(r.quietLatencies, r.QuietBatchCount, quantile)
+}
+
+// GetGoodput returns the transfers that committed in a second.
+func (r *Report) GetGoodput() float64 { return float64(r.ExecutedCount) / r.Duration.Seconds() }
+
+func (r *Report) addLatency(latency time.Duration, isQuiet bool) {
+	if r.latencies = append(r.latencies, latency); isQuiet {
+		r.quietLatencies = append(r.quietLatencies, latency)
+	}
+}
+
+// getQuantile counts the batches beyond the ascending latencies as Unconfirmed.
+func getQuantile(latencies []time.Duration, batchCount int, quantile float64) time.Duration {
+	if rank := max(int(math.Ceil(quantile*float64(batchCount))), 1); rank <= len(latencies) {
+		return latencies[rank-1]
 	}
 	return Unconfirmed
 }
@@ -71,14 +92,18 @@ func (r *Report) GetLatency(quantile float64) time.Duration {
 // String returns the report as lines of text.
 func (r *Report) String() string {
 	var text strings.Builder
-	formatLatency := func(quantile float64) string {
-		if latency := r.GetLatency(quantile); latency != Unconfirmed {
+	formatLatency := func(latency time.Duration) string {
+		if latency != Unconfirmed {
 			return latency.Round(time.Millisecond).String()
 		}
 		return "unconfirmed"
 	}
 	fmt.Fprintf(&text, "%d batches, %d unconfirmed: p50 %s, p99 %s, slowest %s\n",
-		r.BatchCount, r.BatchCount-len(r.latencies), formatLatency(0.5), formatLatency(0.99), formatLatency(1))
+		r.BatchCount, r.BatchCount-len(r.latencies), formatLatency(r.GetLatency(0.5)), formatLatency(r.GetLatency(0.99)), formatLatency(r.GetLatency(1)))
+	fmt.Fprintf(&text, "%.0f transfers committed a second\n", r.GetGoodput())
+	if r.QuietBatchCount > 0 {
+		fmt.Fprintf(&text, "%d batches of the quiet firm: p99 %s\n", r.QuietBatchCount, formatLatency(r.GetQuietLatency(0.99)))
+	}
 	fmt.Fprintf(&text, "%d heights, %d lost rounds; %d of %d links used; busiest uplink %.1f Mbit/s\n", r.HeightCount, r.LostRoundCount,
 		r.LinkCount, r.validatorCount*(r.validatorCount-1), 8e-6*float64(slices.Max(r.uplinkBytes))/r.Duration.Seconds())
 	writeTraffic := func(name string, traffic Traffic) {

@@ -23,6 +23,9 @@ type Process struct {
 	MaxBackgroundDelay time.Duration
 	// AfterTask, if set, runs after each task and each background work.
 	AfterTask func()
+	// Processor, if set, runs the tasks. TakeCPUTime then returns the processor time that they have used since its last call.
+	Processor   *Processor
+	TakeCPUTime func() time.Duration
 
 	scheduler           *Scheduler
 	isStopped, isPaused bool
@@ -73,8 +76,9 @@ func (p *Process) runTask(task func()) {
 // NewLoop returns a loop of the process.
 func (p *Process) NewLoop() eventloop.Loop {
 	created := &loop{process: p}
-	runTasks := created.runTasks
-	created.wake = func() { p.runEvent(runTasks) }
+	runTasks, finishTasks := created.runTasks, created.finishTasks
+	run := func() { p.runOnProcessor(runTasks, finishTasks) }
+	created.wake = func() { p.runEvent(run) }
 	return created
 }
 
@@ -82,6 +86,8 @@ type loop struct {
 	process      *Process
 	tasks, spare []func()
 	wake         func()
+	// isBusy says that the last tasks still occupy the Processor.
+	isBusy bool
 }
 
 func (l *loop) GetMonotonicTime() time.Duration { return l.process.scheduler.now }
@@ -91,7 +97,7 @@ func (l *loop) GetWallTime() types.Time {
 }
 
 func (l *loop) Post(task func()) {
-	if l.tasks = append(l.tasks, task); len(l.tasks) == 1 {
+	if l.tasks = append(l.tasks, task); len(l.tasks) == 1 && !l.isBusy {
 		scheduler := l.process.scheduler
 		scheduler.Schedule(scheduler.DrawDuration(0, l.process.MaxTaskDelay), l.wake)
 	}
@@ -99,7 +105,7 @@ func (l *loop) Post(task func()) {
 
 func (l *loop) runTasks() {
 	running := l.tasks
-	l.tasks = l.spare
+	l.tasks, l.isBusy = l.spare, l.process.Processor != nil
 	for _, task := range running {
 		if !l.process.isStopped {
 			l.process.runTask(task)
@@ -107,6 +113,13 @@ func (l *loop) runTasks() {
 	}
 	clear(running)
 	l.spare = running[:0]
+}
+
+func (l *loop) finishTasks() {
+	if l.isBusy && len(l.tasks) > 0 {
+		l.process.scheduler.Schedule(0, l.wake)
+	}
+	l.isBusy = false
 }
 
 func (l *loop) TryPost(task func()) bool {
@@ -133,8 +146,10 @@ func (l *loop) PostAfter(delay time.Duration, task func()) func() {
 func (l *loop) RunInBackground(work, done func()) {
 	process := l.process
 	process.schedule(process.scheduler.DrawDuration(0, process.MaxBackgroundDelay), func() {
-		if process.runTask(work); done != nil {
-			process.scheduler.Schedule(process.scheduler.DrawDuration(0, process.MaxBackgroundDelay), func() { l.Post(done) })
-		}
+		process.runOnProcessor(func() { process.runTask(work) }, func() {
+			if done != nil {
+				process.scheduler.Schedule(process.scheduler.DrawDuration(0, process.MaxBackgroundDelay), func() { l.Post(done) })
+			}
+		})
 	})
 }

@@ -1,0 +1,40 @@
+package simload
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+// The processor time of a validator's work on an ordinary machine.
+const (
+	signatureTime = 64 * time.Microsecond
+	rowTime       = 8 * time.Microsecond
+	messageTime   = 20 * time.Microsecond
+	// slowMachineFactor multiplies those times on a slow machine.
+	slowMachineFactor = 4
+)
+
+// attachProcessor makes the work of n take time on the cores of its machine.
+func (c *Cluster) attachProcessor(n *Node, options *Options) {
+	machine, factor := n.Endpoint.Location.Machine, time.Duration(1)
+	if c.processors[machine] == nil {
+		c.processors[machine] = c.NewProcessor(options.CoresPerMachine)
+	}
+	if machine >= options.getMachineCount()-options.SlowMachineCount {
+		factor = slowMachineFactor
+	}
+	var chargedTime time.Duration
+	n.Process.Processor = c.processors[machine]
+	n.Process.TakeCPUTime = func() time.Duration {
+		previousTime := chargedTime
+		chargedTime = signatureTime*time.Duration(n.Signatures.GetVerifiedCount()) + rowTime*time.Duration(n.GetExecutedRowCount()) +
+			messageTime*time.Duration(n.messageCount)
+		return factor * (chargedTime - previousTime)
+	}
+}
+
+func (c *Cluster) chargeMessage(message *simnet.Message) {
+	c.Nodes[message.From.Label].messageCount++
+	c.Nodes[message.To.Label].messageCount++
+}
