@@ -18,9 +18,6 @@ import (
 // In an overload a batch is neither announced nor sent to the proposer.
 func TestFirstRetryPassesOverATreeThatHasDeliveredNothing(t *testing.T) {
 	cluster, batch := newCluster(t, 8, 0), newBatches(1, 0, 0, 1, 1)[0]
-	for _, node := range cluster.nodes {
-		node.changeRound = func(round *Round) { round.IsOverloaded = true }
-	}
 	cluster.commitBlock()
 	var silentTrees overlay.TreeSet
 	for offset := range 2 {
@@ -33,7 +30,7 @@ func TestFirstRetryPassesOverATreeThatHasDeliveredNothing(t *testing.T) {
 	cluster.submitBatches(entryIndex, newBatches(1, 0, 1, 40, 1)...)
 	cluster.runUntilIdle()
 	cluster.submitBatches(entryIndex, batch)
-	sent := &cluster.nodes[entryIndex].entries[batch.ID].dispatch
+	sent := &cluster.nodes[entryIndex].entries[batch.GetDigest()].dispatch
 	if !cluster.scheduler.RunUntil(5*time.Second, func() bool { return sent.hasEchoed }) {
 		t.Fatal("no tree has delivered the batch")
 	}

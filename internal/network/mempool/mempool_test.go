@@ -354,7 +354,7 @@ func TestOverloadFillsBlocksWithoutDelayingOtherFirms(t *testing.T) {
 			for _, node := range cluster.nodes {
 				node.MarkIncluded(height, slice)
 			}
-			block, committedBytes = append(block, slice.Batches...), committedBytes+len(slice.Bytes)
+			block, committedBytes = append(block, slice.Bundles...), committedBytes+len(slice.Bytes)
 		}
 		cluster.commitBlock(block...)
 	}

@@ -45,7 +45,7 @@ type harness struct {
 }
 
 func newHarness() *harness {
-	h := &harness{fixture: chaintest.NewFixture(chaintest.Options{}), scheduler: simnet.NewScheduler(1)}
+	h := &harness{fixture: chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol4}), scheduler: simnet.NewScheduler(1)}
 	state := h.fixture.NewState()
 	h.view, h.process = state.GetView(), h.scheduler.NewProcess()
 	h.verifier = signatures.NewVerifier(h.view.ChainID)
@@ -58,14 +58,14 @@ func newHarness() *harness {
 	})
 	h.mempool = mempool.New(mempool.Config{
 		Overlay: trees, Broadcast: service,
-		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBatches: h.verifier.VerifyBatches, CheckBatch: state.CheckBatch,
+		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBatches: h.verifier.VerifyBundles, CheckBatch: state.CheckBundle,
 	})
 	h.assembler = assembly.New(assembly.Config{
 		Loop: h.process.NewLoop(), State: state, Store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1})),
-		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{}, VerifyBatches: h.verifier.VerifyBatches,
-		CheckAttestations: func(*types.Batch) error { return nil },
-		OnChecked:         func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
-		OnExecuted:        func(result *chain.Result) { h.results = append(h.results, result) },
+		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{}, VerifyBundles: h.verifier.VerifyBundles,
+		CheckAttesters: state.CheckAttesters,
+		OnChecked:      func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
+		OnExecuted:     func(result *chain.Result) { h.results = append(h.results, result) },
 	})
 	service.SetView(h.view)
 	h.assembler.SetView(h.view)
@@ -73,7 +73,7 @@ func newHarness() *harness {
 }
 
 func (h *harness) newSlice(reference string, amount types.Amount) *types.Slice {
-	return types.NewSlice([]*types.Batch{h.fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, amount, reference))})
+	return chaintest.NewSlice(h.view, h.fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, amount, reference)))
 }
 
 func (h *harness) newForgedSlice(reference string) *types.Slice {
@@ -146,7 +146,7 @@ func TestBuilderTakesBatchesUntilTheDueTime(t *testing.T) {
 	builder.Build(h.view, consensus.BuildBlock{DueAt: dueAt})
 	for index, delayMs := range []int{50, 500, 440, 60} {
 		h.scheduler.RunFor(time.Duration(delayMs) * time.Millisecond)
-		if err := h.mempool.Submit(h.newSlice(fmt.Sprint(index), 1).Batches[0]); err != nil {
+		if err := h.mempool.SubmitBundle(h.newSlice(fmt.Sprint(index), 1).Bundles[0]); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -174,13 +174,13 @@ func TestInvalidPartFailsNoOtherSliceOfItsJob(t *testing.T) {
 func TestSliceVerifiesOnlyTheBatchesThatThisNodeHasNot(t *testing.T) {
 	h := newHarness()
 	known, unknown, forged := h.newSlice("a", 1), h.newSlice("b", 1), h.newForgedSlice("a")
-	h.verifier.VerifyBatches(known.Batches)
+	h.verifier.VerifyBundles(known.Bundles)
 	for index, slice := range []*types.Slice{known, unknown, forged} {
 		h.stream(uint32(index), slice)
 	}
 	h.load(known, unknown)
 	h.load(forged)
-	if len(h.checks) != 2 || h.checks[0].Err != nil || !errors.Is(h.checks[1].Err, types.ErrInvalidSignature) || h.verifier.GetVerifiedCount() != 3 {
-		t.Errorf("verdicts are %+v after %d signature checks, expected 3", h.checks, h.verifier.GetVerifiedCount())
+	if len(h.checks) != 2 || h.checks[0].Err != nil || !errors.Is(h.checks[1].Err, types.ErrInvalidSignature) || h.verifier.GetVerifiedCount() != 5 {
+		t.Errorf("verdicts are %+v after %d signature checks, expected 5", h.checks, h.verifier.GetVerifiedCount())
 	}
 }

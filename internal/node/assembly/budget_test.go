@@ -16,15 +16,15 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestBuilderStopsAtAFirmsRowLimit(t *testing.T) {
+func TestBuilderStopsAtTheWorkLimit(t *testing.T) {
 	h := newHarness()
-	h.view.Parameters.MaxBlockBytes = 2 << 20 // A firm then has 21,845 rows: 5 full batches.
+	h.view.Parameters.MaxBlockWork = 21_000 // That is 5 full batches.
 	for number := range 7 {
 		transfers := make([]types.Transfer, types.MaxBatchTransfers)
 		for row := range transfers {
 			transfers[row] = chaintest.NewTransfer(0, 1, 1, strconv.Itoa(number*len(transfers)+row))
 		}
-		if err := h.mempool.Submit(h.fixture.SignTransfers(0, 0, transfers...)); err != nil {
+		if err := h.mempool.SubmitBundle(chaintest.NewBundle(h.view, h.fixture.SignTransfers(0, 0, transfers...))); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -50,10 +50,10 @@ func TestBatchesThatTheBuilderDropsHideNoLaterOne(t *testing.T) {
 	var pooled []broadcast.Batch
 	for weight := 0; weight < 2*types.MaxSliceBytes; {
 		post := h.fixture.SignAction(chaintest.GetSigners(0)[0], 0, strconv.Itoa(weight), expiring)
-		pooled, weight = append(pooled, broadcast.NewBatch(post.Bytes)), weight+post.GetWeight()
+		pooled, weight = append(pooled, broadcast.NewBatch(chaintest.NewBundle(h.view, post).Bytes)), weight+post.GetWeight()
 	}
 	last := h.fixture.SignTransfers(0, 0, transfer)
-	h.mempool.HandlePooledBatches(transport.PeerID{1}, append(pooled, broadcast.NewBatch(last.Bytes)), true)
+	h.mempool.HandlePooledBatches(transport.PeerID{1}, append(pooled, broadcast.NewBatch(chaintest.NewBundle(h.view, last).Bytes)), true)
 	if h.scheduler.RunFor(time.Second); h.mempool.GetStatistics().PendingBatches != len(pooled)+1 {
 		t.Fatalf("the mempool holds %d batches, expected %d", h.mempool.GetStatistics().PendingBatches, len(pooled)+1)
 	}

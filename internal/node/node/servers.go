@@ -11,7 +11,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (n *node) serveAPI(ctx context.Context) error {

@@ -16,7 +16,7 @@ func TestBacklogOnSlowLinksStallsNoHeightAndDrains(t *testing.T) {
 		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: 4, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
 		cluster.RunUntil(startTimeout, func() bool { return len(cluster.blockHashes) >= startHeight })
 		for range batchCount {
-			cluster.submitBatch(cluster.Nodes[0], transfersPerBatch)
+			cluster.submitBatch(cluster.Nodes[0], transfersPerBatch, false)
 		}
 		if len(cluster.submissions) != batchCount {
 			t.Fatalf("%d batches were admitted, expected %d", len(cluster.submissions), batchCount)
@@ -43,13 +43,13 @@ func TestBacklogOfSeveralFirmsOnSlowLinksDrains(t *testing.T) {
 		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: validatorCount, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
 		cluster.RunUntil(startTimeout, func() bool { return len(cluster.blockHashes) >= startHeight })
 		for index := range batchCount {
-			cluster.submitBatch(cluster.Nodes[1+index%(validatorCount-1)], transfersPerBatch)
+			cluster.submitBatch(cluster.Nodes[1+index%(validatorCount-1)], transfersPerBatch, false)
 		}
 		if len(cluster.submissions) != batchCount {
 			t.Fatalf("%d batches were admitted, expected %d", len(cluster.submissions), batchCount)
 		}
 		cluster.RunFor(10 * time.Second)
-		cluster.submitBatch(cluster.Nodes[0], 1)
+		cluster.submitBatch(cluster.Nodes[0], 1, false)
 		if !cluster.RunUntil(timeout, func() bool { return len(cluster.submissions) == 0 }) || cluster.err != nil {
 			t.Errorf("%d Mbit/s: %d batches were not committed in %v; error %v", megabits, len(cluster.submissions), timeout, cluster.err)
 		}

@@ -62,7 +62,7 @@ func (c *cluster) hasVoidAttestations(batch *types.Bundle, view *schedule.View) 
 		}
 		firms = append(firms, view.Validators.GetValidator(index).Firm)
 	}
-	return firms[0] != c.chain.Genesis.Firms[batch.GetRowFirm(0)].Name && !types.NewWitnessRule(view.Validators, nil).AcceptsAttesters(firms)
+	return firms[0] != c.chain.Genesis.Firms[batch.GetFirm()].Name && !types.NewWitnessRule(view.Validators, nil).AcceptsAttesters(firms)
 }
 
 // forgeProposedBatch returns, by the position, the batch of forgeBatch, or a validly signed one with no attestation or a forged one.

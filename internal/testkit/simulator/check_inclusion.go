@@ -26,7 +26,7 @@ type inclusionAudit struct {
 }
 
 type admittedBatch struct {
-	*types.Batch
+	*types.Bundle
 	entry         *node
 	admissionTime time.Duration
 }
@@ -57,12 +57,12 @@ func (c *cluster) checkInclusion(block *types.Block) {
 	builder := c.findBuilder(c.commits.views[block.GetHeight()], &block.Header)
 	audit.pending = slices.DeleteFunc(audit.pending, func(admitted admittedBatch) bool {
 		isIncluded := slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool {
-			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.ID })
+			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.Batches[0].ID })
 		})
 		switch overdueTime := admitted.admissionTime + inclusionDelay + roundTrip*3/2; {
 		case isIncluded:
 			c.counts["batch included on timely links"]++
-		case c.hasVoidAttestations(admitted.Batch, c.commits.views[block.GetHeight()]):
+		case c.hasVoidAttestations(admitted.Bundle, c.commits.views[block.GetHeight()]):
 		case dueTime < overdueTime || proposal.round >= firstExemptRound || !builder.isHonest():
 		default:
 			c.fail("block %d of %v omits a batch that %v admitted at %v, %v before the block was due", block.GetHeight(),

@@ -21,7 +21,7 @@ func TestLateRoundWhoseBlockDiedWithItsProposerEndsEarly(t *testing.T) {
 				isEarlierProposal := statement.Type == types.Proposal && statement.Round < round
 				return !isEarlierProposal && (message.From != proposer.endpoint || message.Channel == transport.Consensus)
 			}
-			s.requireCondition(proposer.replica.Mempool.Submit(s.workload.newBatch(proposer.getTip())) == nil, "the batch was refused")
+			s.requireCondition(proposer.replica.Mempool.SubmitBundle(s.workload.newBatch(proposer.getTip())) == nil, "the batch was refused")
 			s.awaitVotes(types.Proposal, round, proposer)
 			s.runFor(50 * time.Millisecond)
 			if proposer.kill(); isRestarted {

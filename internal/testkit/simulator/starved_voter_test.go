@@ -31,7 +31,7 @@ func TestVoterThatMustPullABlockFromItsProposerDoesNotComplain(t *testing.T) {
 			}
 			// The batch is too young to be announced before the cut.
 			s.runFor(s.view.Parameters.GetBlockInterval() - 250*time.Millisecond)
-			s.requireCondition(proposer.replica.Mempool.Submit(s.workload.newBatch(s.height-1)) == nil, "the batch was refused")
+			s.requireCondition(proposer.replica.Mempool.SubmitBundle(s.workload.newBatch(s.height-1)) == nil, "the batch was refused")
 			s.awaitCommit(time.Minute, s.height, s.honest...)
 			s.requireCondition(complaintCount == 0 && s.getDecision().Round == 0,
 				"%d complaints were sent and round %d decided at a delay of %v, expected 0 and 0", complaintCount, s.getDecision().Round, oneWayDelay)
