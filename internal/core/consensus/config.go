@@ -46,6 +46,8 @@ type Config struct {
 	Signer Signer
 	// Record is the stored signer record, or nil on an empty disk.
 	Record *VotingState
+	// Mark is the signer mark if the data directory has lost its position, and otherwise nil. The fence is never below it.
+	Mark *VotingState
 	// IsKeyDerived says that the key was derived from a seed, so that it has signed unless the chain is new. Without a
 	// Record, the machine creates one once every other validator has said that it has committed nothing.
 	IsKeyDerived bool

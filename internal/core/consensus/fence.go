@@ -28,6 +28,8 @@ type fenceState struct {
 	phase signingPhase
 	// position is the fence, from phaseRebuilding on.
 	position Position
+	// markedPosition is that of the last SaveMark of this process.
+	markedPosition Position
 	// answers holds each peer's first answer to this start's nonce.
 	answers map[transport.PeerID]Position
 	// unapplied holds the answers above this node's position whose certificate it cannot check yet.
@@ -55,7 +57,10 @@ func newFenceState(config Config) fenceState {
 		return fenceState{phase: phaseFollowing, retryAt: never}
 	}
 	fence := fenceState{answers: map[transport.PeerID]Position{}, retryAt: config.Clock.GetMonotonicTime()}
-	if config.IsKeyDerived && config.Record == nil {
+	if config.Mark != nil && config.Mark.Admission != nil {
+		fence.unapplied = []peerAnswer{{peer: config.Self, admission: *config.Mark.Admission}}
+	}
+	if config.IsKeyDerived && config.Record == nil && config.Mark == nil {
 		fence.genesisPeers = map[transport.PeerID]bool{}
 	}
 	return fence
@@ -161,7 +166,7 @@ func (m *Machine) tryCompleteFence() bool {
 	if m.applyAnswers(); m.GetPosition() != before {
 		return true
 	}
-	if m.record != nil && m.GetPosition().Compare(m.record.Position) < 0 {
+	if m.isBelow(m.record) || m.isBelow(m.config.Mark) {
 		return false
 	}
 	if !m.hasAnsweringQuorum(m.view.Validators) || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight()) {

@@ -357,6 +357,8 @@ func (m *Machine) signStatement(statement types.Statement, validators *types.Val
 	// The signer refuses the confirm of a height that it cannot yet link to its position. That is no fault of this node.
 	if err != nil && statement.Type != types.Confirm {
 		m.stopSigning(err)
+	} else if err == nil {
+		m.saveMark()
 	}
 	aggregate := types.Aggregate{Signers: types.NewBitmap(validators.GetCount(), index), Signature: signature}
 	return types.SignedStatement{Statement: statement, Aggregate: aggregate}, err == nil
