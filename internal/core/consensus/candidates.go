@@ -37,28 +37,39 @@ const blockRequestFanout = 3
 
 func (c *candidate) isValid() bool { return c != nil && c.check != nil && c.check.Err == nil }
 
-func (m *Machine) findCandidate(payloadHash types.Hash) *candidate {
-	index := slices.IndexFunc(m.height.candidates, func(block *candidate) bool { return block.payloadHash == payloadHash })
+// candidateSet obtains and holds the blocks that the proposals and certificates of the height name.
+type candidateSet struct {
+	*environment
+
+	blocks []*candidate
+	// lastDeferredDeadline is BuildBlock.LastDeferredDeadline.
+	lastDeferredDeadline types.Time
+}
+
+func (s *candidateSet) clearCandidates() { s.blocks, s.lastDeferredDeadline = nil, 0 }
+
+func (s *candidateSet) findCandidate(payloadHash types.Hash) *candidate {
+	index := slices.IndexFunc(s.blocks, func(block *candidate) bool { return block.payloadHash == payloadHash })
 	if index < 0 {
 		return nil
 	}
-	return m.height.candidates[index]
+	return s.blocks[index]
 }
 
-func (m *Machine) addCandidate(payloadHash types.Hash) *candidate {
-	block := m.findCandidate(payloadHash)
+func (s *candidateSet) addCandidate(payloadHash types.Hash) *candidate {
+	block := s.findCandidate(payloadHash)
 	if block == nil {
 		block = &candidate{payloadHash: payloadHash, requestAt: never}
-		m.height.candidates = append(m.height.candidates, block)
+		s.blocks = append(s.blocks, block)
 	}
-	block.round = m.round.number
+	block.round = s.round.number
 	return block
 }
 
 // dropOldCandidates forgets the uncertified blocks of rounds before the previous one, and returns their payload hashes.
-func (m *Machine) dropOldCandidates() (dropped []types.Hash) {
-	m.height.candidates = slices.DeleteFunc(m.height.candidates, func(block *candidate) bool {
-		isOld := block.certificate == nil && block.round+1 < m.round.number
+func (s *candidateSet) dropOldCandidates() (dropped []types.Hash) {
+	s.blocks = slices.DeleteFunc(s.blocks, func(block *candidate) bool {
+		isOld := block.certificate == nil && block.round+1 < s.round.number
 		if isOld {
 			dropped = append(dropped, block.payloadHash)
 		}
@@ -67,96 +78,105 @@ func (m *Machine) dropOldCandidates() (dropped []types.Hash) {
 	return dropped
 }
 
-func (m *Machine) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
-	if block := m.addCandidate(manifest.Header.Payload.GetHash()); block.check == nil {
+func (s *candidateSet) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
+	if block := s.addCandidate(manifest.Header.Payload.GetHash()); block.check == nil {
 		block.manifest = manifest
-		m.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
+		s.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
 	}
 }
 
-// HandleStoredBlock offers the manifest of the locked block that was read from disk for LoadLockedBlock.
-func (m *Machine) HandleStoredBlock(manifest *types.Manifest) {
-	m.handleBlockResponse(m.config.Self, manifest)
-}
-
-// HandleCheckedBlock reports that the block of a LoadBlock effect of this height is in hand.
-func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
-	if block := m.findCandidate(payloadHash); block != nil && block.manifest != nil {
-		if block.check == nil {
-			m.recordOpenDeadline(check.OpenDeadline)
-		}
-		block.check, block.requestAt = &check, never
-		m.applyRules()
+// recordCheck reports whether the block of payloadHash is still a candidate.
+func (s *candidateSet) recordCheck(payloadHash types.Hash, check BlockCheck) bool {
+	block := s.findCandidate(payloadHash)
+	if block == nil || block.manifest == nil {
+		return false
 	}
+	if block.check == nil {
+		s.recordOpenDeadline(check.OpenDeadline)
+	}
+	block.check, block.requestAt = &check, never
+	return true
 }
 
 // requestBlock starts to obtain the block of a certificate that came from peer.
-func (m *Machine) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
-	block := m.addCandidate(certificate.ValueHash)
+func (s *candidateSet) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
+	block := s.addCandidate(certificate.ValueHash)
 	if block.certificate = &certificate; block.check != nil {
 		return
 	}
-	block.requestAt = min(block.requestAt, m.getNow()+lagDelay)
+	block.requestAt = min(block.requestAt, s.getNow()+lagDelay)
 	if block.manifest == nil {
-		m.sendToPeer(peer, &BlockRequest{Height: certificate.Height, PayloadHash: block.payloadHash})
+		s.sendToPeer(peer, &BlockRequest{Height: certificate.Height, PayloadHash: block.payloadHash})
 	}
 }
 
 // requestLockedBlock asks a peer that is locked on a block which the polka's signers have not supplied.
 // They do not store a block that they only prevoted, and the locked peer need not be one of them.
-func (m *Machine) requestLockedBlock(peer transport.PeerID, payloadHash types.Hash) {
-	if block := m.findCandidate(payloadHash); block != nil && block.check == nil && block.requestCount > 0 {
-		m.sendToPeer(peer, &BlockRequest{Height: m.view.GetHeight(), PayloadHash: payloadHash})
+func (s *candidateSet) requestLockedBlock(peer transport.PeerID, payloadHash types.Hash) {
+	if block := s.findCandidate(payloadHash); block != nil && block.check == nil && block.requestCount > 0 {
+		s.sendToPeer(peer, &BlockRequest{Height: s.view.GetHeight(), PayloadHash: payloadHash})
 	}
 }
 
-func (m *Machine) retryBlockRequests(now time.Duration) {
-	for _, block := range m.height.candidates {
+func (s *candidateSet) retryBlockRequests(now time.Duration) {
+	for _, block := range s.blocks {
 		if now < block.requestAt {
 			continue
 		}
 		signers := slices.Collect(block.certificate.Signers.GetIndexes())
 		targets := make([]int, min(blockRequestFanout, len(signers)))
 		for offset := range targets {
-			targets[offset] = signers[(max(m.selfIndex, 0)+block.requestCount*blockRequestFanout+offset)%len(signers)]
+			targets[offset] = signers[(max(s.selfIndex, 0)+block.requestCount*blockRequestFanout+offset)%len(signers)]
 		}
 		// The certificate goes along, because this node may be the only honest one that holds it.
-		m.sendToIndexes(targets, &CertificateMessage{Certificate: *block.certificate})
-		m.sendToIndexes(targets, &BlockRequest{Height: m.view.GetHeight(), PayloadHash: block.payloadHash})
+		s.sendToIndexes(targets, &CertificateMessage{Certificate: *block.certificate})
+		s.sendToIndexes(targets, &BlockRequest{Height: s.view.GetHeight(), PayloadHash: block.payloadHash})
 		block.requestCount++
 		block.requestAt = now + min(lagDelay*time.Duration(block.requestCount), maxRetryDelay)
 	}
 }
 
-func (m *Machine) getBlockRequestDeadline() time.Duration {
+func (s *candidateSet) getBlockRequestDeadline() time.Duration {
 	deadline := never
-	for _, block := range m.height.candidates {
+	for _, block := range s.blocks {
 		deadline = min(deadline, block.requestAt)
 	}
 	return deadline
 }
 
-func (m *Machine) handleBlockRequest(peer transport.PeerID, request *BlockRequest) {
-	if parent := m.height.parentManifest; parent != nil && parent.Header.Payload.GetHash() == request.PayloadHash {
-		m.sendToPeer(peer, &BlockResponse{Manifest: parent})
+func (s *candidateSet) handleBlockRequest(peer transport.PeerID, request *BlockRequest) {
+	if parent := s.height.parentManifest; parent != nil && parent.Header.Payload.GetHash() == request.PayloadHash {
+		s.sendToPeer(peer, &BlockResponse{Manifest: parent})
 	}
-	if request.Height < m.view.GetHeight() {
-		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
-	} else if block := m.findCandidate(request.PayloadHash); block != nil && block.check != nil {
-		m.sendToPeer(peer, &BlockResponse{Manifest: block.manifest})
-	}
-}
-
-func (m *Machine) handleBlockResponse(peer transport.PeerID, manifest *types.Manifest) {
-	if manifest.Header.Context == m.view.Context && m.findCandidate(manifest.Header.Payload.GetHash()) != nil {
-		m.loadBlock(peer, manifest, false)
+	if request.Height < s.view.GetHeight() {
+		s.sendToPeer(peer, &StatusMessage{Position: s.getPosition()})
+	} else if block := s.findCandidate(request.PayloadHash); block != nil && block.check != nil {
+		s.sendToPeer(peer, &BlockResponse{Manifest: block.manifest})
 	}
 }
 
-// isDeadlineOverdue reports whether a block would execute an action after its deadline by this node's clock. The tolerance
-// grows with the round, so that a slow network cannot keep every honest proposer's block from a polka.
-func (m *Machine) isDeadlineOverdue(deadline types.Time) bool {
-	tolerance := types.Time(m.view.Parameters.MaxClockDriftMs) * (types.Time(m.round.number) + 1)
-	now := m.config.Clock.GetWallTime()
-	return deadline != 0 && deadline < now && now-deadline > tolerance
+func (s *candidateSet) handleBlockResponse(peer transport.PeerID, manifest *types.Manifest) {
+	if manifest.Header.Context == s.view.Context && s.findCandidate(manifest.Header.Payload.GetHash()) != nil {
+		s.loadBlock(peer, manifest, false)
+	}
+}
+
+// findCommittedManifest returns the manifest of the block that commit certifies, or nil if consensus has not checked it.
+func (s *candidateSet) findCommittedManifest(commit *types.SignedStatement) *types.Manifest {
+	if commit != nil {
+		if block := s.findCandidate(commit.ValueHash); block.isValid() && block.manifest.Header.Context.Height == commit.Height {
+			return block.manifest
+		}
+	}
+	return nil
+}
+
+// hasProposedBlock reports whether this node has the round's proposal, and its parts or a certificate that others have them.
+func (s *candidateSet) hasProposedBlock() bool {
+	proposal := s.round.proposal
+	if proposal == nil {
+		return false
+	}
+	block := s.findCandidate(s.round.payloadHash)
+	return proposal.Polka != nil || (block != nil && (block.check != nil || block.certificate != nil || s.config.IsBlockReceived(block.payloadHash)))
 }

@@ -16,9 +16,9 @@ const (
 
 // addSiteCollectors returns the peers of collectors, and one more at each site if there are several. A vote step then
 // takes one long hop instead of two.
-func (m *Machine) addSiteCollectors(collectors []int, position Position) []transport.PeerID {
-	peers := m.getPeersOf(collectors)
-	for _, peer := range m.config.GetSiteCollectors(position) {
+func (e *environment) addSiteCollectors(collectors []int, position Position) []transport.PeerID {
+	peers := e.getPeersOf(collectors)
+	for _, peer := range e.config.GetSiteCollectors(position) {
 		if !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
@@ -28,31 +28,44 @@ func (m *Machine) addSiteCollectors(collectors []int, position Position) []trans
 
 // getVoteRecipients returns the peers for attempt number retryCount of a vote of the current round. Retries
 // pass over the validators that this node has no link to.
-func (m *Machine) getVoteRecipients(retryCount int) []transport.PeerID {
-	count := m.config.Timing.CollectorCount
+func (e *environment) getVoteRecipients(retryCount int) []transport.PeerID {
+	count := e.config.Timing.CollectorCount
 	if retryCount == 0 {
-		return m.addSiteCollectors(m.view.GetCollectors(m.round.number, count), m.GetPosition())
+		return e.addSiteCollectors(e.view.GetCollectors(e.round.number, count), e.getPosition())
 	}
-	ranked := m.view.GetCollectors(m.round.number, m.view.Validators.GetCount())
-	ranked = slices.DeleteFunc(ranked, func(index int) bool { return !m.isReachable(index) })
+	ranked := e.view.GetCollectors(e.round.number, e.view.Validators.GetCount())
+	ranked = slices.DeleteFunc(ranked, func(index int) bool { return !e.isReachable(index) })
 	collectors := slices.Clone(ranked[:min(retryCollectorFactor*count, len(ranked))])
 	others := ranked[len(collectors):]
 	for offset := range min(count, len(others)) {
 		collectors = append(collectors, others[((retryCount-1)*count+offset)%len(others)])
 	}
-	return m.addSiteCollectors(collectors, m.GetPosition())
+	return e.addSiteCollectors(collectors, e.getPosition())
 }
 
 // publishAsCollector sends a certificate to everyone if rank is that of a first collector, and otherwise to this node's
 // site if it collects for that. It returns false if neither holds.
-func (m *Machine) publishAsCollector(message Message, rank int, position Position) bool {
+func (e *environment) publishAsCollector(message Message, rank int, position Position) bool {
 	switch {
 	case rank >= 0:
-		m.sendAsCollector(message, rank)
-	case slices.Contains(m.config.GetSiteCollectors(position), m.config.Self):
-		m.sendToPeers(slices.DeleteFunc(m.getAllPeers(), func(peer transport.PeerID) bool { return !m.config.IsAtSite(peer) }), message)
+		e.sendAsCollector(message, rank)
+	case slices.Contains(e.config.GetSiteCollectors(position), e.config.Self):
+		e.sendToPeers(slices.DeleteFunc(e.getAllPeers(), func(peer transport.PeerID) bool { return !e.config.IsAtSite(peer) }), message)
 	default:
 		return false
 	}
 	return true
+}
+
+// sendAsCollector sends a certificate to everyone as the collector with rank. Each collector starts with
+// another share of the peers, so the first copies are all out in a fraction of one broadcast's time.
+func (e *environment) sendAsCollector(message Message, rank int) {
+	collectorCount := min(e.config.Timing.CollectorCount, len(e.peersByPower))
+	peers := make([]transport.PeerID, 0, len(e.peersByPower))
+	for share := range collectorCount {
+		for index := (rank + share) % collectorCount; index < len(e.peersByPower); index += collectorCount {
+			peers = append(peers, e.peersByPower[index])
+		}
+	}
+	e.sendToPeers(peers, message)
 }

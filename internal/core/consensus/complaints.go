@@ -23,158 +23,205 @@ type turn struct {
 	firm   string
 }
 
+// complaintCollector judges proposers, collects the complaints about them, and forwards proposals to those who complain.
+type complaintCollector struct {
+	*environment
+	filter       *peerFilter
+	tallyFactory *tallyFactory
+	candidates   *candidateSet
+	guard        *signingGuard
+	timer        *roundTimer
+	lag          *lagRecovery
+	votes        *voteCollector
+
+	// certified holds the quorums' complaints that no block has recorded, one for each firm.
+	certified []types.Complaint
+	// tallies has a key for each recent turn that can be complained about. Its value is nil until the first complaint.
+	tallies map[turn]*tally
+
+	// The remaining fields are the round's.
+	isJudged, isOffered bool
+	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
+	requesters, forwardedTo types.Bitmap
+}
+
+func (c *complaintCollector) resetComplaints() { c.certified, c.tallies = nil, map[turn]*tally{} }
+
+// updateComplaints opens the turns of a new height, and forgets the complaints that the chain has recorded, or that have become too old.
+func (c *complaintCollector) updateComplaints() {
+	height := c.view.GetHeight()
+	maps.DeleteFunc(c.tallies, func(accused turn, _ *tally) bool { return accused.height+complaintHeights < height })
+	for round := range types.Round(schedule.FirstUnfilteredRound) {
+		c.tallies[turn{height, c.getFirm(c.view.GetProposer(round))}] = nil
+	}
+	c.certified = slices.DeleteFunc(c.certified, func(complaint types.Complaint) bool { return c.view.CheckComplaint(&complaint) != nil })
+}
+
+func (c *complaintCollector) resetJudgment() {
+	validatorCount := c.view.Validators.GetCount()
+	c.isJudged, c.isOffered = false, false
+	c.requesters, c.forwardedTo = types.NewBitmap(validatorCount), types.NewBitmap(validatorCount)
+}
+
 // getJudgmentDeadline returns when tryJudgeProposer is next due.
-func (m *Machine) getJudgmentDeadline() time.Duration {
-	if m.round.isJudged || !m.isFilteredRound() || !m.canVote() {
+func (c *complaintCollector) getJudgmentDeadline() time.Duration {
+	if c.isJudged || !c.isFilteredRound() || !c.guard.canVote() {
 		return never
 	}
-	return m.getTimelyDeadline()
+	return c.timer.getTimelyDeadline()
 }
 
 // tryJudgeProposer complains about the round's proposer at most once.
-func (m *Machine) tryJudgeProposer() bool {
-	deadline := m.getJudgmentDeadline()
-	isUnacceptable := deadline != never && m.isProposalUnacceptable()
-	if !isUnacceptable && m.getNow() < deadline {
+func (c *complaintCollector) tryJudgeProposer() bool {
+	deadline := c.getJudgmentDeadline()
+	isUnacceptable := deadline != never && c.isProposalUnacceptable()
+	if !isUnacceptable && c.getNow() < deadline {
 		return false
 	}
-	m.round.isJudged = true
-	if m.height.commit != nil || m.findPolka(m.round.number) != nil || (!isUnacceptable && m.hasProposedBlock()) || m.isProposerExcused() {
+	c.isJudged = true
+	if c.height.commit != nil || c.findPolka(c.round.number) != nil || (!isUnacceptable && c.candidates.hasProposedBlock()) || c.isProposerExcused() {
 		return true
 	}
-	m.sendComplaint(turn{m.view.GetHeight(), m.getFirm(m.round.proposer)}, m.getComplaintCollectors(m.round.number+1))
+	c.sendComplaint(turn{c.view.GetHeight(), c.getFirm(c.round.proposer)}, c.getComplaintCollectors(c.round.number+1))
 	return true
 }
 
-// HandleOmission complains about the builder of a committed block that omits a bundle which it owed.
-func (m *Machine) HandleOmission(header *types.Header) {
-	if !m.IsVoting() || header.Context.ValidatorsHash != m.view.Context.ValidatorsHash {
+// isProposalUnacceptable excludes a refusal because of this node's lock, which the proposer may not have been told of.
+func (c *complaintCollector) isProposalUnacceptable() bool {
+	if c.round.proposal == nil || c.votes.hasVoted(types.Prevote) {
+		return false
+	}
+	if c.round.isProposalRefused {
+		return true
+	}
+	block := c.candidates.findCandidate(c.round.payloadHash)
+	return block.check != nil && (block.check.Err != nil || (c.round.proposal.Polka == nil && !c.candidates.isAcceptableNewBlock(block)))
+}
+
+// isProposerExcused reports whether load can explain why the round has no acceptable block.
+func (c *complaintCollector) isProposerExcused() bool {
+	if block := c.candidates.findCandidate(c.round.payloadHash); block != nil && block.check != nil && block.check.Err != nil {
+		return false
+	}
+	// The proposer of a shortened round may still use the longer round trip.
+	return c.timer.isShortened || c.getNow() < c.timer.saturatedUntil
+}
+
+func (c *complaintCollector) handleOmission(header *types.Header) {
+	if !c.guard.isVoting() || header.Context.ValidatorsHash != c.view.Context.ValidatorsHash {
 		return
 	}
-	accused := turn{header.Context.Height, m.getFirm(int(header.Payload.Proposer))}
-	if _, isRecent := m.complaintTallies[accused]; isRecent {
-		m.sendComplaint(accused, m.getComplaintCollectors(m.round.number))
+	accused := turn{header.Context.Height, c.getFirm(int(header.Payload.Proposer))}
+	if _, isRecent := c.tallies[accused]; isRecent {
+		c.sendComplaint(accused, c.getComplaintCollectors(c.round.number))
 	}
 }
 
-func (m *Machine) sendComplaint(accused turn, collectors []int) {
+func (c *complaintCollector) sendComplaint(accused turn, collectors []int) {
 	complaint := types.Complaint{Height: accused.height, Firm: accused.firm}
-	signature, err := m.config.Signer.SignComplaint(&complaint, m.view.Validators)
+	signature, err := c.config.Signer.SignComplaint(&complaint, c.view.Validators)
 	if err != nil {
-		m.stopSigning(err)
+		c.guard.stopSigning(err)
 		return
 	}
-	complaint.Aggregate = types.Aggregate{Signers: types.NewBitmap(m.view.Validators.GetCount(), m.selfIndex), Signature: signature}
-	m.sendToIndexes(collectors, &ComplaintMessage{Complaint: complaint})
-	m.handleComplaint(m.config.Self, complaint)
+	complaint.Aggregate = types.Aggregate{Signers: types.NewBitmap(c.view.Validators.GetCount(), c.selfIndex), Signature: signature}
+	c.sendToIndexes(collectors, &ComplaintMessage{Complaint: complaint})
+	c.handleComplaint(c.config.Self, complaint)
 }
-
-func (m *Machine) getFirm(index int) string { return m.view.Validators.GetValidator(index).Firm }
 
 // getComplaintCollectors returns the collectors of a retried vote, since the first ones may be the proposer's accomplices,
 // and the proposer of nextRound, who can record the complaint first.
-func (m *Machine) getComplaintCollectors(nextRound types.Round) []int {
-	collectors := m.view.GetCollectors(m.round.number, retryCollectorFactor*m.config.Timing.CollectorCount)
-	if successor := m.view.GetProposer(nextRound); !slices.Contains(collectors, successor) {
+func (c *complaintCollector) getComplaintCollectors(nextRound types.Round) []int {
+	collectors := c.view.GetCollectors(c.round.number, retryCollectorFactor*c.config.Timing.CollectorCount)
+	if successor := c.view.GetProposer(nextRound); !slices.Contains(collectors, successor) {
 		collectors = append(collectors, successor)
 	}
 	return collectors
 }
 
-// isProposalUnacceptable excludes a refusal because of this node's lock, which the proposer may not have been told of.
-func (m *Machine) isProposalUnacceptable() bool {
-	if m.round.proposal == nil || m.round.ownVotes[types.Prevote] != nil {
-		return false
-	}
-	if m.round.isProposalRefused {
-		return true
-	}
-	block := m.findCandidate(m.round.payloadHash)
-	return block.check != nil && (block.check.Err != nil || (m.round.proposal.Polka == nil && !m.isAcceptableNewBlock(block)))
-}
-
 // handleComplaint collects a validator's own complaint, or keeps a quorum's for this node's next block.
-func (m *Machine) handleComplaint(peer transport.PeerID, complaint types.Complaint) {
-	if complaint.Height == m.view.GetHeight()+1 {
-		m.deferMessage(peer, Position{Height: complaint.Height}, &ComplaintMessage{Complaint: complaint})
+func (c *complaintCollector) handleComplaint(peer transport.PeerID, complaint types.Complaint) {
+	if complaint.Height == c.view.GetHeight()+1 {
+		c.lag.deferMessage(peer, Position{Height: complaint.Height}, &ComplaintMessage{Complaint: complaint})
 	}
-	validators := m.view.Validators
+	validators := c.view.Validators
 	vote := types.SignedStatement{Aggregate: complaint.Aggregate}
 	index, isVoter := findVoter(validators, peer, vote)
-	if isVoter && complaint.Height == m.view.GetHeight() {
-		m.round.requesters.Add(index)
+	if isVoter && complaint.Height == c.view.GetHeight() {
+		c.requesters.Add(index)
 	}
-	if m.view.CheckComplaint(&complaint) != nil || m.findComplaint(complaint.Firm) >= 0 {
+	if c.view.CheckComplaint(&complaint) != nil || c.findComplaint(complaint.Firm) >= 0 {
 		return
 	}
 	if isVoter {
-		if votes := m.openComplaintTally(complaint); votes != nil {
+		if votes := c.openComplaintTally(complaint); votes != nil {
 			votes.addVote(index, vote)
 			if certificate := votes.buildCertificate(vote.Statement); certificate != nil {
 				complaint.Aggregate = certificate.Aggregate
-				m.complaints = append(m.complaints, complaint)
-				m.sendToAll(&ComplaintMessage{Complaint: complaint})
+				c.certified = append(c.certified, complaint)
+				c.sendToAll(&ComplaintMessage{Complaint: complaint})
 			}
 		}
-	} else if complaint.Height >= m.validatorsSeenFrom {
-		if complaint.VerifyQuorum(m.config.Scheme, m.view.ChainID, validators) != nil {
-			m.distrustPeer(peer)
+	} else if complaint.Height >= c.validatorsSeenFrom {
+		if complaint.VerifyQuorum(c.config.Scheme, c.view.ChainID, validators) != nil {
+			c.filter.distrustPeer(peer)
 		} else {
-			m.complaints = append(m.complaints, complaint)
+			c.certified = append(c.certified, complaint)
 		}
 	}
 }
 
 // openComplaintTally returns nil unless the complaint is about a recent turn.
-func (m *Machine) openComplaintTally(complaint types.Complaint) *tally {
+func (c *complaintCollector) openComplaintTally(complaint types.Complaint) *tally {
 	accused := turn{complaint.Height, complaint.Firm}
-	votes, isRecent := m.complaintTallies[accused]
+	votes, isRecent := c.tallies[accused]
 	if isRecent && votes == nil {
-		votes = m.newTally(m.view.Validators)
-		message := complaint.GetSigningBytes(m.view.ChainID, m.view.Validators)
+		votes = c.tallyFactory.newTally(c.view.Validators)
+		message := complaint.GetSigningBytes(c.view.ChainID, c.view.Validators)
 		votes.getSigningBytes = func(types.Statement) []byte { return message }
 		votes.newMessage = func(vote types.SignedStatement) Message {
 			return &ComplaintMessage{Complaint: types.Complaint{Height: complaint.Height, Firm: complaint.Firm, Aggregate: vote.Aggregate}}
 		}
-		m.complaintTallies[accused] = votes
+		c.tallies[accused] = votes
 	}
 	return votes
 }
 
-func (m *Machine) findComplaint(firm string) int {
-	return slices.IndexFunc(m.complaints, func(complaint types.Complaint) bool { return complaint.Firm == firm })
+func (c *complaintCollector) findComplaint(firm string) int {
+	return slices.IndexFunc(c.certified, func(complaint types.Complaint) bool { return complaint.Firm == firm })
 }
 
-// updateComplaints opens the turns of a new height, and forgets the complaints that the chain has recorded, or that have become too old.
-func (m *Machine) updateComplaints() {
-	height := m.view.GetHeight()
-	maps.DeleteFunc(m.complaintTallies, func(accused turn, _ *tally) bool { return accused.height+complaintHeights < height })
-	for round := range types.Round(schedule.FirstUnfilteredRound) {
-		m.complaintTallies[turn{height, m.getFirm(m.view.GetProposer(round))}] = nil
+func (c *complaintCollector) listForBlock() []types.Complaint {
+	return slices.Clone(c.certified[:min(len(c.certified), types.MaxBlockComplaints)])
+}
+
+func (c *complaintCollector) handleProposalRequest(peer transport.PeerID, request *ProposalRequest) {
+	index, isValidator := c.view.Validators.FindNodeKey(peer)
+	if order := request.Position.Compare(c.getPosition()); order > 0 {
+		c.lag.deferMessage(peer, request.Position, request)
+	} else if order == 0 && isValidator {
+		c.requesters.Add(index)
 	}
-	m.complaints = slices.DeleteFunc(m.complaints, func(complaint types.Complaint) bool { return m.view.CheckComplaint(&complaint) != nil })
 }
 
 // forwardProposal offers a new block that this node has prevoted, but that has no polka when the timely part of the
 // round ends, to the collectors. Any holder passes it on to those that have complained to it, or timed out.
-func (m *Machine) forwardProposal() {
-	round := &m.round
-	if round.ownVotes[types.Prevote] == nil || round.proposal.Polka != nil || m.height.commit != nil || m.findPolka(round.number) != nil {
+func (c *complaintCollector) forwardProposal() {
+	round := &c.round
+	if !c.votes.hasVoted(types.Prevote) || round.proposal.Polka != nil || c.height.commit != nil || c.findPolka(round.number) != nil {
 		return
 	}
-	recipients := slices.Collect(round.requesters.GetIndexes())
-	if timeouts := m.height.tallies[tallyKey{types.Timeout, round.number}]; timeouts != nil {
-		recipients = slices.AppendSeq(recipients, timeouts.voters.GetIndexes())
-	}
-	if round.isJudged && !round.isOffered {
-		recipients, round.isOffered = append(recipients, m.getComplaintCollectors(m.round.number+1)...), true
+	recipients := slices.Collect(c.requesters.GetIndexes())
+	recipients = slices.AppendSeq(recipients, c.votes.getTimedOut().GetIndexes())
+	if c.isJudged && !c.isOffered {
+		recipients, c.isOffered = append(recipients, c.getComplaintCollectors(c.round.number+1)...), true
 	}
 	recipients = slices.DeleteFunc(recipients, func(index int) bool {
-		isServed := round.forwardedTo.Contains(index)
-		round.forwardedTo.Add(index)
+		isServed := c.forwardedTo.Contains(index)
+		c.forwardedTo.Add(index)
 		return isServed || index == round.proposer
 	})
 	forwarded := *round.proposal
 	forwarded.IsForwarded = true
-	m.sendToIndexes(recipients, &forwarded)
+	c.sendToIndexes(recipients, &forwarded)
 }

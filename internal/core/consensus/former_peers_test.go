@@ -19,8 +19,8 @@ func TestFormerPeerLeavesNoEntry(t *testing.T) {
 		h.machine.HandleMessage(peer, message)
 	}
 	expectEntryCount := func(expected int) {
-		for _, name := range []string{"confirmBudgets", "deferredCounts", "distrustedUntil", "distrustCounts"} {
-			if count := reflect.ValueOf(h.machine).Elem().FieldByName(name).Len(); count != expected {
+		for name, component := range map[string]string{"budgets": "confirms", "deferredCounts": "lag", "distrustedUntil": "filter", "distrustCounts": "filter"} {
+			if count := reflect.ValueOf(h.machine).Elem().FieldByName(component).Elem().FieldByName(name).Len(); count != expected {
 				t.Errorf("%s has %d entries after %v, expected %d", name, count, h.now, expected)
 			}
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,11 +20,73 @@ const (
 	recoveryStepCount = 4
 )
 
+// deferredMessage waits until this node reaches position.
+type deferredMessage struct {
+	peer     transport.PeerID
+	position Position
+	message  Message
+	// arrivedAt is the monotonic time at which the message was deferred.
+	arrivedAt time.Duration
+	// isSenderAsked says that a lag check has asked peer since the message arrived.
+	isSenderAsked bool
+}
+
+// lagRecovery holds the messages that are ahead of this node, asks for what it lacks, and helps the peers that are behind.
+type lagRecovery struct {
+	*environment
+	timer *roundTimer
+
+	deferred       []deferredMessage
+	deferredCounts map[transport.PeerID]int
+	lagCheckAt     time.Duration
+	// hasReplayed says that the messages deferred until this position have been dispatched.
+	hasReplayed bool
+}
+
+// deferMessage keeps a message that is slightly ahead, which is normal around a commit or a round
+// change. A peer that is further ahead is reported for catch-up.
+func (r *lagRecovery) deferMessage(peer transport.PeerID, position Position, message Message) {
+	if position.Height > r.view.GetHeight()+1 {
+		r.emitEffect(ReportPeerTip{Peer: peer, Height: position.Height - 1})
+	}
+	if r.deferredCounts[peer] >= maxDeferredPerPeer {
+		oldest := slices.IndexFunc(r.deferred, func(entry deferredMessage) bool { return entry.peer == peer })
+		r.deferred = slices.Delete(r.deferred, oldest, oldest+1)
+		r.deferredCounts[peer]--
+	}
+	r.deferredCounts[peer]++
+	r.deferred = append(r.deferred, deferredMessage{peer: peer, position: position, message: message, arrivedAt: r.getNow()})
+	r.scheduleLagCheck(position)
+}
+
+func (r *lagRecovery) allowReplay() { r.hasReplayed = false }
+
+// takeReadyMessages removes and returns, once a round, the messages whose position has been reached.
+func (r *lagRecovery) takeReadyMessages() (ready []deferredMessage) {
+	if r.hasReplayed {
+		return nil
+	}
+	r.hasReplayed = true
+	maps.DeleteFunc(r.deferredCounts, func(_ transport.PeerID, count int) bool { return count == 0 })
+	r.deferred = slices.DeleteFunc(r.deferred, func(entry deferredMessage) bool {
+		isReady := entry.position.Compare(r.getPosition()) <= 0
+		if isReady {
+			ready = append(ready, entry)
+			r.deferredCounts[entry.peer]--
+		}
+		return isReady
+	})
+	if len(r.deferred) == 0 {
+		r.lagCheckAt = never
+	}
+	return ready
+}
+
 // isAwaitedAt reports whether a peer at position, of a later height, waits for this node's proposal, or will if faulty
-// proposers end the earlier strict rounds at once.
-func (m *Machine) isAwaitedAt(position Position) bool {
+// proposers end the earlier filtered rounds at once.
+func (r *lagRecovery) isAwaitedAt(position Position) bool {
 	for round := range types.Round(schedule.FirstUnfilteredRound) {
-		if position.Height > m.view.GetHeight() && m.selfIndex == m.view.PredictProposer(position.Height, round) {
+		if position.Height > r.view.GetHeight() && r.selfIndex == r.view.PredictProposer(position.Height, round) {
 			return true
 		}
 	}
@@ -31,70 +94,56 @@ func (m *Machine) isAwaitedAt(position Position) bool {
 }
 
 // scheduleLagCheck follows a message that is ahead of this node.
-func (m *Machine) scheduleLagCheck(position Position) {
+func (r *lagRecovery) scheduleLagCheck(position Position) {
 	delay := lagDelay
-	if m.isAwaitedAt(position) && (m.round.proposal == nil || position.Height > m.view.GetHeight()+1) {
+	if r.isAwaitedAt(position) && (r.round.proposal == nil || position.Height > r.view.GetHeight()+1) {
 		delay = 0
 	}
-	m.lagCheckAt = min(m.lagCheckAt, m.getNow()+delay)
+	r.lagCheckAt = min(r.lagCheckAt, r.getNow()+delay)
 }
 
 // checkLag asks peers that were ahead for what this node lacks. Each deferred message causes at most one request,
 // oldest first, so a false claim neither causes lasting traffic nor hides an honest peer. A proposer asks all
 // that await it, because its status also extends their timers.
-func (m *Machine) checkLag(now time.Duration) {
-	if now < m.lagCheckAt {
+func (r *lagRecovery) checkLag(now time.Duration) {
+	if now < r.lagCheckAt {
 		return
 	}
-	m.lagCheckAt = never
+	r.lagCheckAt = never
 	var peers []transport.PeerID
-	for index := range m.deferred {
-		switch entry := &m.deferred[index]; {
-		case entry.isSenderAsked || (m.height.isCommitting && entry.position.Height <= m.view.GetHeight()+1):
+	for index := range r.deferred {
+		switch entry := &r.deferred[index]; {
+		case entry.isSenderAsked || (r.height.isCommitting && entry.position.Height <= r.view.GetHeight()+1):
 		case slices.Contains(peers, entry.peer):
 			entry.isSenderAsked = true
-		case len(peers) < lagCheckFanout || m.isAwaitedAt(entry.position):
+		case len(peers) < lagCheckFanout || r.isAwaitedAt(entry.position):
 			peers, entry.isSenderAsked = append(peers, entry.peer), true
 		default:
-			m.lagCheckAt = now + lagDelay
+			r.lagCheckAt = now + lagDelay
 		}
 	}
-	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
+	r.sendToPeers(peers, &StatusMessage{Position: r.getPosition()})
 }
 
-// assistLaggingProposer gives time to the proposer of a strict round that is at an earlier height, and sends it the parent's
+func (r *lagRecovery) handleStatus(peer transport.PeerID, position Position) {
+	if position.Height > r.view.GetHeight() {
+		r.emitEffect(ReportPeerTip{Peer: peer, Height: position.Height - 1})
+	}
+	if position.Height == r.view.GetHeight() && position.Round > r.round.number {
+		r.sendToPeer(peer, &StatusMessage{Position: r.getPosition()})
+	}
+	r.sendMissingCertificates(peer, position)
+	r.assistLaggingProposer(peer, position)
+}
+
+// assistLaggingProposer gives time to the proposer of a filtered round that is at an earlier height, and sends it the parent's
 // manifest if that is all it lacks.
-func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position) {
-	if position.Height >= m.view.GetHeight() || m.round.number >= schedule.FirstUnfilteredRound || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
+func (r *lagRecovery) assistLaggingProposer(peer transport.PeerID, position Position) {
+	if position.Height >= r.view.GetHeight() || r.round.number >= schedule.FirstUnfilteredRound || r.round.proposal != nil || peer != r.getPeer(r.round.proposer) {
 		return
 	}
-	// The time counts from this node's entry into the height, so a false claim gains little.
-	recoveryTime := lagDelay + recoveryStepCount*(m.config.Timing.ProposalTimeout*timelyEighths/8+m.round.roundTrip) + m.loadDelay/2
-	m.round.timelyUntil = max(m.round.timelyUntil, m.height.enteredAt+recoveryTime)
-	if m.height.parentManifest != nil && position.Height+1 == m.view.GetHeight() {
-		m.sendToPeer(peer, &BlockResponse{Manifest: m.height.parentManifest})
+	r.timer.allowRecovery()
+	if r.height.parentManifest != nil && position.Height+1 == r.view.GetHeight() {
+		r.sendToPeer(peer, &BlockResponse{Manifest: r.height.parentManifest})
 	}
 }
-
-// findDeferredProposalTime returns when the proposer of the current round sent a proposal for it that is still deferred, or 0.
-func (m *Machine) findDeferredProposalTime() time.Duration {
-	for _, entry := range m.deferred {
-		if _, isProposal := entry.message.(*ProposalMessage); isProposal && entry.position == m.GetPosition() && entry.peer == m.getPeer(m.round.proposer) {
-			return entry.arrivedAt
-		}
-	}
-	return 0
-}
-
-// findCommittedManifest returns the manifest of the block that commit certifies, or nil if consensus has not checked it.
-func (m *Machine) findCommittedManifest(commit *types.SignedStatement) *types.Manifest {
-	if commit != nil {
-		if block := m.findCandidate(commit.ValueHash); block.isValid() && block.manifest.Header.Context.Height == commit.Height {
-			return block.manifest
-		}
-	}
-	return nil
-}
-
-// GetCommitCertificate returns the certificate that decides the current height, or nil. The caller must not modify it.
-func (m *Machine) GetCommitCertificate() *types.SignedStatement { return m.height.commit }

@@ -4,7 +4,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -25,128 +24,56 @@ var (
 // never is the deadline of a timer that is not set.
 const never = time.Duration(math.MaxInt64)
 
-// Machine is one node's consensus state. It is not thread-safe. After each call the caller carries
-// out TakeEffects, and it calls HandleTick at GetDeadline.
+// Machine is one node's consensus state. It passes each event to its components, and is not thread-safe. After each call
+// the caller carries out TakeEffects, and it calls HandleTick at GetDeadline.
 type Machine struct {
-	config  Config
-	effects []Effect
-	// record is the latest signer record given to SaveState, or nil while there is none.
-	record *VotingState
-	fence  fenceState
-
-	view         *schedule.View
-	parentCommit *types.SignedStatement
-	// selfIndex is this node's index in the view's validators, or -1.
-	selfIndex int
-	// dueAt is when this height's block is due. Its proposer, which has another clock and saw the parent at another time, can
-	// take it to be due up to dueTolerance later.
-	dueAt, dueTolerance time.Duration
-	pacer               pacer
-	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
-	// It lengthens the timers,
-	// because under load validators finish a height further apart.
-	loadDelay time.Duration
-	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
-	hasParentSlices bool
-	// saturatedUntil is the end of the saturationPeriod of the last scheduling delay.
-	saturatedUntil time.Duration
-	checkTime      stopwatch
-	height         heightState
-	round          roundState
-
-	presence presenceState
-	// complaints holds the quorums' complaints that no block has recorded, one for each firm.
-	complaints []types.Complaint
-	// complaintTallies has a key for each recent turn that can be complained about. Its value is nil until the first complaint.
-	complaintTallies map[turn]*tally
-	// validatorsSeenFrom is the first height at which this process had the current set.
-	validatorsSeenFrom types.Height
-	confirms           map[types.Height]*confirmCollection
-	confirmBudgets     map[transport.PeerID]ratelimit.Bucket
-	// sightings is indexed by validator.
-	sightings []sighting
-	// peersByPower lists the view's validators by descending power, then those that are about to join.
-	peersByPower    []transport.PeerID
-	deferred        []deferredMessage
-	deferredCounts  map[transport.PeerID]int
-	lagCheckAt      time.Duration
-	probes          probeState
-	distrustedUntil map[transport.PeerID]time.Duration
-	distrustCounts  map[transport.PeerID]int
-}
-
-// heightState is discarded on a commit.
-type heightState struct {
-	contextHash types.Hash
-	lock        *types.SignedStatement
-	// polkas holds one verified polka a round, in ascending order.
-	polkas []types.SignedStatement
-	// commit is a verified commit certificate, whose block may still be missing.
-	commit       *types.SignedStatement
-	isCommitting bool
-	candidates   []*candidate
-	tallies      map[tallyKey]*tally
-	hasAlarmed   bool
-	// parentManifest, which may be nil, and enteredAt serve a proposer that lacks the parent.
-	parentManifest *types.Manifest
-	enteredAt      time.Duration
-	// seenAt is when the last proposal or else the commit certificate arrived, or never.
-	seenAt          time.Duration
-	quorumRoundTrip time.Duration
-	// In lateRoundCount rounds above fastGrowthRounds, up to lastLateRound, latePower has exceeded a third of the power.
-	lateRoundCount, lastLateRound types.Round
-	// lateSenders, who hold latePower, have sent a message of an earlier round since lastLateRound.
-	lateSenders types.Bitmap
-	latePower   types.Power
-	// noQuorumTimeoutCount is the number of rounds in which this node has timed out only because no quorum was left.
-	noQuorumTimeoutCount int
-	// lastDeferredDeadline is BuildBlock.LastDeferredDeadline.
-	lastDeferredDeadline types.Time
-}
-
-// roundState is discarded on a round change.
-type roundState struct {
-	number    types.Round
-	admission *types.SignedStatement
-	proposer  int
-	proposal  *ProposalMessage
-	// isProposalRefused says that its header alone breaks the inclusion rule. Its block is loaded only for a certificate.
-	isProposalRefused bool
-	// isPrevoteDelayed says that proposal is acceptable, and that its prevote waits for the pacer's token.
-	isPrevoteDelayed bool
-	// payloadHash is that of proposal, and proposedAt when it arrived, or when the pacer's token does if that is later.
-	payloadHash types.Hash
-	proposedAt  time.Duration
-	// timelyUntil is when the block must be in hand, for tryJudgeProposer.
-	timelyUntil, roundTrip          time.Duration
-	prevotedAt                      time.Duration
-	isStreamed, isJudged, isOffered bool
-	// roundTripCheckAt is when roundTrip is measured again, or never. isShortened says that it has fallen during the round.
-	roundTripCheckAt time.Duration
-	isShortened      bool
-	// isDistrustWaived says that a proposal of the distrusted proposer has been read.
-	isDistrustWaived bool
-	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
-	requesters, forwardedTo types.Bitmap
-	probe                   proposerProbe
-	// ownVotes holds this node's votes by statement type.
-	ownVotes  [types.Timeout + 1]*ownVote
-	proposing *proposerState
-	// abstainers is nil until a validator has said that it cannot vote in this round.
-	abstainers types.Bitmap
-	// hasReplayed says that the messages deferred until this position have been dispatched.
-	hasReplayed bool
+	*environment
+	// Each component uses only those above it.
+	filter       *peerFilter
+	candidates   *candidateSet
+	guard        *signingGuard
+	timer        *roundTimer
+	reachability *reachabilityTracker
+	lag          *lagRecovery
+	presence     *presenceTracker
+	votes        *voteCollector
+	rules        *roundRules
+	prober       *prober
+	timeouts     *timeoutRule
+	complaints   *complaintCollector
+	proposer     *proposerRole
+	confirms     *confirmCollector
+	fence        *restartFence
 }
 
 // NewMachine returns a machine that does nothing until the first EnterHeight.
 func NewMachine(config Config) *Machine {
-	return &Machine{
-		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
-		confirms:       map[types.Height]*confirmCollection{},
-		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
-		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
-		distrustCounts: map[transport.PeerID]int{},
+	shared := &environment{config: config}
+	m := &Machine{environment: shared}
+	m.filter = &peerFilter{environment: shared, distrustedUntil: map[transport.PeerID]time.Duration{}, distrustCounts: map[transport.PeerID]int{}}
+	tallies := &tallyFactory{environment: shared, filter: m.filter, dispatchMessage: m.dispatchMessage, applyRules: m.applyRules}
+	m.candidates = &candidateSet{environment: shared}
+	m.guard = &signingGuard{environment: shared, candidates: m.candidates, record: config.Record}
+	m.timer = &roundTimer{environment: shared}
+	m.reachability = &reachabilityTracker{environment: shared}
+	m.lag = &lagRecovery{environment: shared, timer: m.timer, deferredCounts: map[transport.PeerID]int{}, lagCheckAt: never}
+	m.presence = &presenceTracker{environment: shared, guard: m.guard, lag: m.lag}
+	m.votes = &voteCollector{environment: shared, tallyFactory: tallies, guard: m.guard, timer: m.timer, lag: m.lag}
+	m.rules = &roundRules{environment: shared, filter: m.filter, candidates: m.candidates, guard: m.guard, timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, onRound: m.startRound}
+	m.prober = &prober{environment: shared, guard: m.guard, timer: m.timer, votes: m.votes}
+	m.timeouts = &timeoutRule{environment: shared, candidates: m.candidates, guard: m.guard, timer: m.timer, reachability: m.reachability, votes: m.votes, prober: m.prober}
+	m.complaints = &complaintCollector{environment: shared, filter: m.filter, tallyFactory: tallies, candidates: m.candidates, guard: m.guard, timer: m.timer, lag: m.lag, votes: m.votes}
+	m.proposer = &proposerRole{environment: shared, candidates: m.candidates, guard: m.guard, timer: m.timer, lag: m.lag, presence: m.presence, rules: m.rules}
+	m.confirms = &confirmCollector{
+		environment: shared, filter: m.filter, tallyFactory: tallies, guard: m.guard, lag: m.lag, proposer: m.proposer,
+		collections: map[types.Height]*confirmCollection{}, budgets: map[transport.PeerID]ratelimit.Bucket{},
 	}
+	m.fence = &restartFence{environment: shared, guard: m.guard, lag: m.lag, rules: m.rules, fenceState: newFenceState(config)}
+	m.votes.onCertificate = m.rules.applyCertificate
+	if config.Signer == nil {
+		m.guard.phase = phaseFollowing
+	}
+	return m
 }
 
 // TakeEffects returns and clears the effects of the calls so far.
@@ -156,94 +83,56 @@ func (m *Machine) TakeEffects() []Effect {
 	return effects
 }
 
-// GetPosition returns the current height and round.
-func (m *Machine) GetPosition() Position { return Position{m.view.GetHeight(), m.round.number} }
-
 // EnterHeight starts deciding view's height. The parent block and parentCommit, which is nil at height
 // 1, must have been appended to the log; the first effect syncs them.
 func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement) {
+	parent := m.view
 	// Catch-up commits a block without passing its certificate to the machine.
-	if m.view != nil && parentCommit != nil && parentCommit.Height == m.view.GetHeight() {
-		m.checkOwnSignature(*parentCommit)
+	if parent != nil && parentCommit != nil && parentCommit.Height == parent.GetHeight() {
+		m.rules.checkOwnSignature(*parentCommit)
 	}
-	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
-		m.peersByPower = listPeersByPower(view)
+	m.fence.inspectNextHeight(view, parentCommit)
+	if m.setView(view, parentCommit); m.validatorsSeenFrom == view.GetHeight() {
+		m.presence.resetPresence()
+		m.complaints.resetComplaints()
+		m.reachability.resetSightings()
 	}
-	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
-		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount())}
-		m.complaints, m.complaintTallies, m.validatorsSeenFrom = nil, map[turn]*tally{}, view.GetHeight()
-		m.sightings = make([]sighting, view.Validators.GetCount())
-	}
-	now, isFirstHeight := m.getNow(), m.view == nil
-	if isFirstHeight {
-		m.fence.startedAt, m.fence.startValidatorsHash = now, view.Context.ValidatorsHash
-	} else {
-		m.detectRollback(view, parentCommit)
-		m.pacer.spendToken(now, m.measurePaceInterval(view))
-	}
-	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
-	m.scheduleBlock(isFirstHeight)
-	m.updateComplaints()
-	m.forgetIdlePeers()
-	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
-	m.height = heightState{
-		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
-		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
-	}
-	m.recordSightings()
-	m.recreateRecordIfDue()
-	if m.record != nil && m.record.Position.Height == view.GetHeight() {
-		m.restoreLock()
-		m.enterRound(m.record.Position.Round, cmp.Or(m.record.Admission, parentCommit))
-	} else {
-		m.enterRound(0, parentCommit)
-	}
-	m.confirmParent()
-	m.announcePresence()
+	// These read the parent's height and round.
+	m.timer.scheduleBlock(parent == nil)
+	m.prober.recordParent()
+	m.height = heightState{contextHash: view.Context.GetHash(), parentManifest: m.candidates.findCommittedManifest(parentCommit), enteredAt: m.getNow(), seenAt: never}
+	m.candidates.clearCandidates()
+	m.votes.clearTallies()
+	m.timeouts.resetTimeoutCount()
+	m.complaints.updateComplaints()
+	m.filter.forgetOldDistrust()
+	m.reachability.recordSightings()
+	m.guard.recreateRecordIfDue()
+	m.rules.enterFirstRound()
+	m.confirms.confirmParent()
+	m.presence.announcePresence()
 	m.applyRules()
 }
 
-// scheduleBlock derives the times of the new height from the state of the parent's.
-func (m *Machine) scheduleBlock(isFirstHeight bool) {
-	now, interval, parentDueAt := m.getNow(), m.view.Parameters.GetBlockInterval(), m.dueAt
-	latestAt := max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
-	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
-	if m.dueAt = latestAt; !isFirstHeight {
-		earliestAt := now
-		if m.height.seenAt != never {
-			earliestAt = max(now, m.height.seenAt+interval)
-		}
-		m.dueAt = min(latestAt, max(earliestAt, m.pacer.tokenAt))
-	}
-	if m.loadDelay = 0; m.round.proposal != nil {
-		m.loadDelay = min(max(now-max(m.round.proposedAt, parentDueAt), 0), m.config.Timing.DecisionTimeout)
-		// A backdated parent must not shorten the next proposer's time.
-		latestAt = max(latestAt, min(now, m.round.proposedAt)+interval)
-	}
-	// The proposer and the other voters can measure a longer pace interval than this node.
-	m.dueTolerance = latestAt - m.dueAt + max(maxGossipInterval-interval, 0)
-}
-
-// getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
-func (m *Machine) getTimeUntilDue() time.Duration {
-	interval := int64(m.view.Parameters.BlockIntervalMs)
-	remaining := int64(m.view.Context.ParentTime) + interval - int64(m.config.Clock.GetWallTime())
-	return time.Duration(min(max(remaining, 0), interval)) * time.Millisecond
+// startRound resets the components for the round that the rules have entered.
+func (m *Machine) startRound() {
+	m.timer.startRoundTimers()
+	m.prober.startProbing()
+	m.votes.startCollecting()
+	m.complaints.resetJudgment()
+	m.proposer.stopProposing()
+	m.lag.allowReplay()
 }
 
 // HandleMessage processes a message that peer sent over an authenticated link.
 func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 	// The evidence layer has its own budget for each peer, so one invalid signature hides no offense from it.
 	m.observeUnverified(peer, message)
-	if m.getNow() < m.distrustedUntil[peer] {
-		// Only some validators distrust a peer. If they ignored its proposal, its round would split them.
-		if _, isProposal := message.(*ProposalMessage); !isProposal || peer != m.getPeer(m.round.proposer) || m.round.isDistrustWaived {
-			return
-		}
-		m.round.isDistrustWaived = true
+	if !m.filter.admitMessage(peer, message) {
+		return
 	}
-	m.recordProbeAnswer(peer)
-	m.recordLateMessage(peer, message)
+	m.prober.recordProbeAnswer(peer)
+	m.timer.recordLateMessage(peer, message)
 	m.dispatchMessage(peer, message)
 	m.applyRules()
 }
@@ -251,120 +140,179 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 	switch message := message.(type) {
 	case *ProposalMessage:
-		m.handleProposal(peer, message)
+		m.rules.handleProposal(peer, message)
 	case *VoteMessage:
-		m.handleVote(peer, message)
+		if message.Vote.Type == types.Confirm {
+			m.presence.recordPresence(peer, message.Vote.Height+1)
+			m.confirms.handleConfirmVote(peer, message)
+		} else {
+			m.votes.handleVote(peer, message)
+		}
 	case *CertificateMessage:
-		m.handleCertificate(peer, message.Certificate)
+		if message.Certificate.Type == types.Confirm {
+			m.confirms.handleConfirmCertificate(peer, message.Certificate)
+		} else {
+			m.rules.handleCertificate(peer, message.Certificate)
+		}
 	case *LockMessage:
-		m.handleLock(peer, message)
+		m.proposer.handleLock(peer, message)
 	case *StatusMessage:
-		m.handleStatus(peer, message.Position)
+		m.fence.recordGenesisPeer(peer, message.Position)
+		m.lag.handleStatus(peer, message.Position)
 	case *AbstentionMessage:
-		m.handleAbstention(peer, message.Position)
+		m.timeouts.handleAbstention(peer, message.Position)
 	case *PresenceMessage:
-		m.recordPresence(peer, message.Height)
+		m.presence.recordPresence(peer, message.Height)
 	case *ProposalRequest:
-		m.handleProposalRequest(peer, message)
+		m.complaints.handleProposalRequest(peer, message)
 	case *PresenceRequest:
-		m.handlePresenceRequest(peer, message.Height)
+		m.presence.handlePresenceRequest(peer, message.Height)
 	case *ComplaintMessage:
-		m.handleComplaint(peer, message.Complaint)
+		m.complaints.handleComplaint(peer, message.Complaint)
 	case *BlockRequest:
-		m.handleBlockRequest(peer, message)
+		m.candidates.handleBlockRequest(peer, message)
 	case *BlockResponse:
-		m.handleBlockResponse(peer, message.Manifest)
+		m.candidates.handleBlockResponse(peer, message.Manifest)
 	case *ConfirmRequest:
-		m.handleConfirmRequest(peer, message.Height)
+		m.confirms.handleConfirmRequest(peer, message.Height)
 	case *PositionRequest:
-		m.handlePositionRequest(peer, message.Nonce)
+		m.guard.handlePositionRequest(peer, message.Nonce)
 	case *PositionResponse:
-		m.handlePositionResponse(peer, message)
+		m.fence.handlePositionResponse(peer, message)
 	}
 }
 
 // HandleTick fires the timers that are due.
 func (m *Machine) HandleTick() {
 	now := m.getNow()
-	m.shortenRoundIfFaster(now)
-	m.retryFence(now)
-	m.retryVotes(now)
-	m.retryBlockRequests(now)
-	m.checkLag(now)
-	m.sendProbeIfDue(now)
-	m.requestPresence(now)
+	if m.timer.shortenRoundIfFaster(now) {
+		m.proposer.shortenWaits(now)
+		m.votes.shortenRetryDelays(now)
+	}
+	m.fence.retryFence(now)
+	m.votes.retryVotes(now)
+	m.candidates.retryBlockRequests(now)
+	m.lag.checkLag(now)
+	m.prober.sendProbeIfDue(now)
+	m.presence.requestPresence(now)
 	m.applyRules()
 }
 
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
-	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(),
-		m.getProposerDeadline(), m.getPresenceDeadline(), m.getJudgmentDeadline(), m.round.roundTripCheckAt)
+	deadline := min(m.lag.lagCheckAt, m.fence.getFenceDeadline(), m.prober.probe.sendAt, m.votes.getVoteRetryDeadline(), m.candidates.getBlockRequestDeadline(),
+		m.proposer.getProposerDeadline(), m.presence.getPresenceDeadline(), m.complaints.getJudgmentDeadline(), m.timer.roundTripCheckAt)
 	if m.round.isPrevoteDelayed {
-		deadline = min(deadline, m.pacer.tokenAt)
+		deadline = min(deadline, m.timer.pacer.tokenAt)
 	}
-	if m.canTimeOut() {
-		deadline = min(deadline, m.getRoundDeadline())
+	if m.votes.canTimeOut() {
+		deadline = min(deadline, m.timeouts.getRoundDeadline())
 	}
 	return deadline, deadline != never
 }
 
 // applyRules applies every rule whose condition holds, until none does.
 func (m *Machine) applyRules() {
-	for m.replayDeferred() || m.tryCompleteFence() || m.tryCommit() || m.tryPropose() ||
-		m.tryPrevote() || m.tryPrecommit() || m.tryJudgeProposer() || m.tryTimeout() {
+	for m.replayDeferred() || m.fence.tryCompleteFence() || m.rules.tryCommit() || m.proposer.tryPropose() ||
+		m.rules.tryPrevote() || m.rules.tryPrecommit() || m.complaints.tryJudgeProposer() || m.timeouts.tryTimeout() {
 	}
-	m.forwardProposal()
+	m.complaints.forwardProposal()
 }
 
-func (m *Machine) emitEffect(effect Effect) { m.effects = append(m.effects, effect) }
-
-func (m *Machine) getNow() time.Duration { return m.config.Clock.GetMonotonicTime() }
-
-func (m *Machine) findSelf(validators *types.ValidatorSet) int {
-	if m.config.Signer != nil {
-		return m.config.Signer.FindSelf(validators)
-	}
-	return -1
-}
-
-// saveState implements rule 7: it precedes every message of a new position or lock.
-func (m *Machine) saveState(lockedBlock types.Hash) {
-	// A record above the chain's tip, left by damage to the block log, stays until the tip reaches it.
-	// In protocol 1 this release does not vote, and leaves the record to release 0.2.0, which cannot read a jump.
-	if m.record == nil || m.GetPosition().Compare(m.record.Position) < 0 || m.view.Protocol == types.Protocol1 {
-		m.emitEffect(SaveState{})
-		return
-	}
-	jumps := m.record.Jumps
-	if m.config.Signer != nil {
-		var err error
-		if jumps, err = m.config.Signer.Advance(&m.view.Context, m.round.number, m.parentCommit); err != nil {
-			m.stopSigning(err)
-			return
+// replayDeferred dispatches the messages whose position has been reached, and reports whether there were any.
+func (m *Machine) replayDeferred() bool {
+	ready := m.lag.takeReadyMessages()
+	for _, entry := range ready {
+		if !m.filter.isDistrusted(entry.peer) {
+			m.dispatchMessage(entry.peer, entry.message)
 		}
 	}
-	m.record = (&VotingState{
-		Position: m.GetPosition(), ContextHash: m.height.contextHash, ParentTime: m.view.Context.ParentTime,
-		Admission: m.round.admission, Lock: m.height.lock, Jumps: jumps,
-	}).WithMinValidatorsEpoch(&m.view.Context, m.view.Parameters.EpochLength)
-	m.emitEffect(SaveState{State: m.record, LockedBlock: lockedBlock})
+	return len(ready) > 0
 }
 
-// signStatement returns this node's vote as the validator at index of validators.
-func (m *Machine) signStatement(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
-	signature, err := m.config.Signer.Sign(statement, validators)
-	// The signer refuses the confirm of a height that it cannot yet link to its position. That is no fault of this node.
-	if err != nil && statement.Type != types.Confirm {
-		m.stopSigning(err)
-	} else if err == nil {
-		m.saveMark()
+// HandleLinkChange reports that the link to peer went up or down. A new link is sent what it may have missed.
+func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
+	if isUp {
+		m.sendToPeer(peer, &StatusMessage{Position: m.getPosition()})
+		if m.guard.phase == phaseAsking {
+			m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
+		}
+		if m.round.proposal != nil && m.round.proposer == m.selfIndex {
+			m.sendToPeer(peer, m.round.proposal)
+		}
+		m.votes.resendVotes(peer)
 	}
-	aggregate := types.Aggregate{Signers: types.NewBitmap(validators.GetCount(), index), Signature: signature}
-	return types.SignedStatement{Statement: statement, Aggregate: aggregate}, err == nil
+	m.applyRules()
 }
 
-func (m *Machine) stopSigning(cause error) {
-	m.fence.phase, m.fence.retryAt = phaseStopped, never
-	m.emitEffect(Alarm{Cause: cause, IsFatal: true})
+// HandleStreamedPart reports a part from the proposer of position.
+func (m *Machine) HandleStreamedPart(position Position) {
+	if position != m.getPosition() || m.round.proposal != nil {
+		return
+	}
+	m.timer.recordStreamedPart()
+	m.prober.recordProbeAnswer(m.getPeer(m.round.proposer))
+	m.prober.scheduleProbe()
 }
+
+// HandleBuiltBlock proposes the block that a BuildBlock effect asked for, unless its round is over.
+func (m *Machine) HandleBuiltBlock(round types.Round, manifest *types.Manifest) {
+	if round == m.round.number && manifest.Header.Context == m.view.Context && m.round.proposal == nil && m.guard.canVote() {
+		m.proposer.proposeBlock(manifest, nil)
+		m.applyRules()
+	}
+}
+
+// HandleStoredBlock offers the manifest of the locked block that was read from disk for LoadLockedBlock.
+func (m *Machine) HandleStoredBlock(manifest *types.Manifest) {
+	m.candidates.handleBlockResponse(m.config.Self, manifest)
+}
+
+// HandleCheckedBlock reports that the block of a LoadBlock effect of this height is in hand.
+func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
+	if m.candidates.recordCheck(payloadHash, check) {
+		m.applyRules()
+	}
+}
+
+// GetScheduleReport returns the report for a new block, or nil if it would be empty.
+func (m *Machine) GetScheduleReport() *types.ScheduleReport {
+	report := &types.ScheduleReport{Complaints: m.complaints.listForBlock(), Missing: m.presence.findMissing()}
+	if len(report.Complaints) == 0 && report.Missing == nil {
+		return nil
+	}
+	return report
+}
+
+// GetCommitCertificate returns the certificate that decides the current height, or nil. The caller must not modify it.
+func (m *Machine) GetCommitCertificate() *types.SignedStatement { return m.height.commit }
+
+// HandleOmission complains about the builder of a committed block that omits a bundle which it owed.
+func (m *Machine) HandleOmission(header *types.Header) { m.complaints.handleOmission(header) }
+
+// GetParticipation returns the participation data for a new block: the parent's confirm certificate
+// with every signer heard so far. It returns nil if this node has not collected a quorum itself.
+func (m *Machine) GetParticipation() *types.Aggregate { return m.confirms.getParticipation() }
+
+// RequestConfirm collects the missing confirm certificate of a committed height. The caller repeats
+// it until a Confirmed effect arrives; the first request goes to a few validators, later ones to all
+// of that height, which can sign, and to the current ones, which may hold the certificate.
+func (m *Machine) RequestConfirm(height types.Height) { m.confirms.requestConfirm(height) }
+
+// IsRecovered reports whether this node is known to have caught up with what it may have signed before its start.
+func (m *Machine) IsRecovered() bool { return m.guard.isRecovered() }
+
+// IsVoting reports whether this node is a validator that may vote at the current position.
+func (m *Machine) IsVoting() bool { return m.guard.isVoting() }
+
+// HasUnmarkedLock reports whether release 0.4.0 has locked this validator on a block that passes the stop in protocol 3.
+func (m *Machine) HasUnmarkedLock() bool { return m.candidates.hasUnmarkedLock() }
+
+// GetPosition returns the current height and round.
+func (m *Machine) GetPosition() Position { return m.getPosition() }
+
+// HandleSchedulingDelay reports how long the next event or timer has waited for the machine's thread.
+func (m *Machine) HandleSchedulingDelay(delay time.Duration) { m.timer.handleSchedulingDelay(delay) }
+
+// HandleChecking reports that this node has started or stopped checking slices.
+func (m *Machine) HandleChecking(isChecking bool) { m.timer.handleChecking(isChecking) }

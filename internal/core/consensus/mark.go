@@ -1,5 +1,7 @@
 package consensus
 
+import ()
+
 // SaveMark syncs Record to the signer mark, which is stored apart from the data directory. It follows the SaveState of
 // Record, so a power loss never leaves the mark above the record.
 type SaveMark struct{ Record *VotingState }
@@ -7,14 +9,9 @@ type SaveMark struct{ Record *VotingState }
 func (SaveMark) isEffect() {}
 
 // saveMark precedes every signature. It writes once a position, and never in the catch-up before the fence.
-func (m *Machine) saveMark() {
-	if m.fence.markedPosition != m.record.Position {
-		m.fence.markedPosition = m.record.Position
-		m.emitEffect(SaveMark{Record: m.record})
+func (g *signingGuard) saveMark() {
+	if g.markedPosition != g.record.Position {
+		g.markedPosition = g.record.Position
+		g.emitEffect(SaveMark{Record: g.record})
 	}
-}
-
-// isBelow reports whether this node has yet to reach the position of state, which may be nil.
-func (m *Machine) isBelow(state *VotingState) bool {
-	return state != nil && m.GetPosition().Compare(state.Position) < 0
 }

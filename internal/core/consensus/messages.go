@@ -5,6 +5,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -229,4 +230,31 @@ func readMessage(reader *codec.Reader) Message {
 		reader.Fail("unknown consensus message kind %d", kind)
 		return nil
 	}
+}
+
+// FindStatement returns the statement in a message of peer that can be evidence. validators is the current set.
+func FindStatement(validators *types.ValidatorSet, peer transport.PeerID, message Message) (statement types.SignedStatement, isFound bool) {
+	switch message := message.(type) {
+	case *VoteMessage:
+		statement = message.Vote
+	case *CertificateMessage:
+		statement = message.Certificate
+	case *ProposalMessage:
+		header := &message.Manifest.Header
+		statement.Statement, statement.Signature = header.GetStatement(types.Proposal, message.Round), message.Signature
+		if !message.IsForwarded && header.Context.ValidatorsHash != validators.GetHash() {
+			break // Only the evidence layer has the set of another epoch, in which it looks up peer.
+		}
+		index, isValidator := validators.FindNodeKey(peer)
+		if message.IsForwarded {
+			index = int(header.Payload.Proposer)
+		}
+		if !isValidator || index >= validators.GetCount() {
+			return statement, false
+		}
+		statement.Signers = types.NewBitmap(validators.GetCount(), index)
+	default:
+		return statement, false
+	}
+	return statement, statement.Type != types.Timeout
 }

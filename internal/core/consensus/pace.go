@@ -35,11 +35,11 @@ func (p *pacer) spendToken(now, interval time.Duration) {
 
 // measurePaceInterval extends a short block interval to the one-way delay of the most distant connected validator. Otherwise a nearby
 // quorum decides 20 heights before the evidence that only this validator holds can reach a proposer.
-func (m *Machine) measurePaceInterval(view *schedule.View) time.Duration {
+func (t *roundTimer) measurePaceInterval(view *schedule.View) time.Duration {
 	interval := view.Parameters.GetBlockInterval()
 	for index := 0; index < view.Validators.GetCount() && interval < maxGossipInterval; index++ {
-		if peer := view.Validators.GetValidator(index).NodeKey; peer != m.config.Self {
-			roundTrip, _ := m.config.GetRoundTrip(peer)
+		if peer := view.Validators.GetValidator(index).NodeKey; peer != t.config.Self {
+			roundTrip, _ := t.config.GetRoundTrip(peer)
 			interval = max(interval, min(roundTrip/2, maxGossipInterval))
 		}
 	}
@@ -48,6 +48,6 @@ func (m *Machine) measurePaceInterval(view *schedule.View) time.Duration {
 
 // isWaitingForToken reports whether it is too early to prevote. A polka or a commit certificate of the height
 // proves that honest validators had their token, and so ends the wait.
-func (m *Machine) isWaitingForToken() bool {
-	return m.getNow() < m.pacer.tokenAt && len(m.height.polkas) == 0 && m.height.commit == nil
+func (t *roundTimer) isWaitingForToken() bool {
+	return t.getNow() < t.pacer.tokenAt && len(t.height.polkas) == 0 && t.height.commit == nil
 }

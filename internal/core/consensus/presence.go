@@ -19,13 +19,6 @@ const (
 	presenceRequestDelay = 300 * time.Millisecond
 )
 
-// presenceState is what this node needs for the schedule reports of its blocks. It is discarded when the set changes.
-type presenceState struct {
-	// heights holds, by validator index, the highest height that the validator has said it has entered.
-	heights []types.Height
-	polls   []presencePoll
-}
-
 // presencePoll is the wait for the announcements of height, which this node reports at reportHeight.
 type presencePoll struct {
 	height, reportHeight types.Height
@@ -33,40 +26,55 @@ type presencePoll struct {
 	startedAt, requestAt time.Duration
 }
 
+// presenceTracker finds the missing validators for the schedule reports of this node's blocks.
+type presenceTracker struct {
+	*environment
+	guard *signingGuard
+	lag   *lagRecovery
+
+	// heights holds, by validator index, the highest height that the validator has said it has entered.
+	heights []types.Height
+	polls   []presencePoll
+}
+
+func (t *presenceTracker) resetPresence() {
+	t.heights, t.polls = make([]types.Height, t.view.Validators.GetCount()), nil
+}
+
 // getPresenceLead returns presenceLead in heights.
-func (m *Machine) getPresenceLead() types.Height {
-	interval := m.view.Parameters.GetBlockInterval()
+func (t *presenceTracker) getPresenceLead() types.Height {
+	interval := t.view.Parameters.GetBlockInterval()
 	return types.Height((presenceLead + interval - 1) / interval)
 }
 
 // announcePresence tells the proposer of a later height that this validator takes part in the current one.
-func (m *Machine) announcePresence() {
-	height, now := m.view.GetHeight(), m.getNow()
-	m.presence.polls = slices.DeleteFunc(m.presence.polls, func(poll presencePoll) bool { return poll.reportHeight < height })
-	if !m.IsVoting() {
+func (t *presenceTracker) announcePresence() {
+	height, now := t.view.GetHeight(), t.getNow()
+	t.polls = slices.DeleteFunc(t.polls, func(poll presencePoll) bool { return poll.reportHeight < height })
+	if !t.guard.isVoting() {
 		return
 	}
-	reportHeight := height + m.getPresenceLead()
-	if reporter := m.view.PredictProposer(reportHeight, 0); reporter != m.selfIndex {
-		m.sendToPeer(m.getPeer(reporter), &PresenceMessage{Height: height})
+	reportHeight := height + t.getPresenceLead()
+	if reporter := t.view.PredictProposer(reportHeight, 0); reporter != t.selfIndex {
+		t.sendToPeer(t.getPeer(reporter), &PresenceMessage{Height: height})
 	} else {
-		m.presence.polls = append(m.presence.polls, presencePoll{height, reportHeight, now, now + presenceRequestDelay})
+		t.polls = append(t.polls, presencePoll{height, reportHeight, now, now + presenceRequestDelay})
 	}
 }
 
 // requestPresence asks the validators that are missing. Faulty proposers may have kept the last blocks from them.
-func (m *Machine) requestPresence(now time.Duration) {
-	for index := range m.presence.polls {
-		if poll := &m.presence.polls[index]; now >= poll.requestAt {
+func (t *presenceTracker) requestPresence(now time.Duration) {
+	for index := range t.polls {
+		if poll := &t.polls[index]; now >= poll.requestAt {
 			poll.requestAt = never
-			m.sendToIndexes(slices.Collect(m.selectMissing(poll.height).GetIndexes()), &PresenceRequest{Height: poll.height})
+			t.sendToIndexes(slices.Collect(t.selectMissing(poll.height).GetIndexes()), &PresenceRequest{Height: poll.height})
 		}
 	}
 }
 
-func (m *Machine) getPresenceDeadline() time.Duration {
+func (t *presenceTracker) getPresenceDeadline() time.Duration {
 	deadline := never
-	for _, poll := range m.presence.polls {
+	for _, poll := range t.polls {
 		deadline = min(deadline, poll.requestAt)
 	}
 	return deadline
@@ -74,41 +82,37 @@ func (m *Machine) getPresenceDeadline() time.Duration {
 
 // handlePresenceRequest answers unless this validator is behind by its own fault: it is still storing an earlier
 // block, or lacks more heights than can have passed unnoticed.
-func (m *Machine) handlePresenceRequest(peer transport.PeerID, height types.Height) {
-	ownHeight := m.view.GetHeight()
-	if m.IsVoting() && (height <= ownHeight || (!m.height.isCommitting && height <= ownHeight+m.getPresenceLead()+paceBurst)) {
-		m.sendToPeer(peer, &PresenceMessage{Height: height})
+func (t *presenceTracker) handlePresenceRequest(peer transport.PeerID, height types.Height) {
+	ownHeight := t.view.GetHeight()
+	if t.guard.isVoting() && (height <= ownHeight || (!t.height.isCommitting && height <= ownHeight+t.getPresenceLead()+paceBurst)) {
+		t.sendToPeer(peer, &PresenceMessage{Height: height})
 	}
 	if height > ownHeight {
-		m.deferMessage(peer, Position{Height: height}, &StatusMessage{Position: Position{Height: height}})
+		t.lag.deferMessage(peer, Position{Height: height}, &StatusMessage{Position: Position{Height: height}})
 	}
 }
 
 // recordPresence needs no signature: over an authenticated link a validator can speak only for itself.
-func (m *Machine) recordPresence(peer transport.PeerID, height types.Height) {
-	if index, isValidator := m.view.Validators.FindNodeKey(peer); isValidator {
-		m.presence.heights[index] = max(m.presence.heights[index], height)
+func (t *presenceTracker) recordPresence(peer transport.PeerID, height types.Height) {
+	if index, isValidator := t.view.Validators.FindNodeKey(peer); isValidator {
+		t.heights[index] = max(t.heights[index], height)
 	}
 }
 
-// GetScheduleReport returns the report for a new block, or nil if it would be empty. It says who is missing only if
-// every timely validator has had the occasion and the time to reach this node.
-func (m *Machine) GetScheduleReport() *types.ScheduleReport {
-	report := &types.ScheduleReport{Complaints: slices.Clone(m.complaints[:min(len(m.complaints), types.MaxBlockComplaints)])}
-	index := slices.IndexFunc(m.presence.polls, func(poll presencePoll) bool { return poll.reportHeight == m.view.GetHeight() })
-	if index >= 0 && m.getNow()-m.presence.polls[index].startedAt >= minPresenceWait {
-		report.Missing = m.selectMissing(m.presence.polls[index].height)
-	} else if len(report.Complaints) == 0 {
-		return nil
+// findMissing returns the validators to report, or nil unless every timely one has had the occasion and the time to reach this node.
+func (t *presenceTracker) findMissing() types.Bitmap {
+	index := slices.IndexFunc(t.polls, func(poll presencePoll) bool { return poll.reportHeight == t.view.GetHeight() })
+	if index >= 0 && t.getNow()-t.polls[index].startedAt >= minPresenceWait {
+		return t.selectMissing(t.polls[index].height)
 	}
-	return report
+	return nil
 }
 
 // selectMissing returns the other validators that have not said that they take part in height.
-func (m *Machine) selectMissing(height types.Height) types.Bitmap {
-	missing := types.NewBitmap(len(m.presence.heights))
-	for index, announcedHeight := range m.presence.heights {
-		if announcedHeight < height && index != m.selfIndex {
+func (t *presenceTracker) selectMissing(height types.Height) types.Bitmap {
+	missing := types.NewBitmap(len(t.heights))
+	for index, announcedHeight := range t.heights {
+		if announcedHeight < height && index != t.selfIndex {
 			missing.Add(index)
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
 	// chain takes about this long to record who is absent.
 	lookaheadPeriod = 30 * time.Second
-	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number after the strict rounds.
+	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number after the filtered rounds.
 	lookaheadRounds, lateLookaheadRounds = 2, 8
 	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
 	maxProbeAge = 3 * time.Second
@@ -33,94 +33,107 @@ type proposerProbe struct {
 // pendingProbe is the time of the first and of the last probe since a peer's last message.
 type pendingProbe struct{ firstSentAt, lastSentAt time.Duration }
 
-// probeState outlives rounds and heights.
-type probeState struct {
+// prober finds the proposers that are linked but silent.
+type prober struct {
+	*environment
+	guard *signingGuard
+	timer *roundTimer
+	votes *voteCollector
+
 	pending        map[transport.PeerID]pendingProbe
 	lookaheadUntil time.Duration
+	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
+	hasParentSlices bool
+	probe           proposerProbe
+}
+
+func (p *prober) recordParent() {
+	p.hasParentSlices = p.round.proposal != nil && len(p.round.proposal.Manifest.SliceHashes) > 0
 }
 
 // startProbing follows the entry into a round.
-func (m *Machine) startProbing() {
-	now := m.getNow()
-	maps.DeleteFunc(m.probes.pending, func(_ transport.PeerID, probe pendingProbe) bool { return now-probe.lastSentAt > maxProbeAge })
-	if m.round.number > 0 && m.canVote() {
-		m.probes.lookaheadUntil = now + lookaheadPeriod
+func (p *prober) startProbing() {
+	now := p.getNow()
+	p.probe = proposerProbe{}
+	maps.DeleteFunc(p.pending, func(_ transport.PeerID, probe pendingProbe) bool { return now-probe.lastSentAt > maxProbeAge })
+	if p.round.number > 0 && p.guard.canVote() {
+		p.lookaheadUntil = now + lookaheadPeriod
 	}
-	if m.scheduleProbe(); now < m.probes.lookaheadUntil {
-		m.round.probe.sendAt, m.round.probe.isLookaheadDue = now, true
+	if p.scheduleProbe(); now < p.lookaheadUntil {
+		p.probe.sendAt, p.probe.isLookaheadDue = now, true
 	}
 }
 
 // scheduleProbe restarts the wait for the proposer's next part. There is no probe after an empty parent, where
 // no part is expected, nor so late that the round's own deadline is about as near: the answers would delay the proposal.
-func (m *Machine) scheduleProbe() {
-	probe, gap := &m.round.probe, m.config.Timing.ProposalTimeout/2
-	probe.sendAt = m.getNow() + gap + m.loadDelay
-	if !m.hasParentSlices || probe.isSent || m.round.proposer == m.selfIndex || probe.sendAt+gap > m.dueAt+2*m.round.roundTrip {
+func (p *prober) scheduleProbe() {
+	probe, gap := &p.probe, p.config.Timing.ProposalTimeout/2
+	probe.sendAt = p.getNow() + gap + p.timer.loadDelay
+	if !p.hasParentSlices || probe.isSent || p.round.proposer == p.selfIndex || probe.sendAt+gap > p.timer.dueAt+2*p.timer.roundTrip {
 		probe.sendAt = never
 	}
 }
 
-func (m *Machine) sendProbeIfDue(now time.Duration) {
-	probe := &m.round.probe
+func (p *prober) sendProbeIfDue(now time.Duration) {
+	probe := &p.probe
 	if now < probe.sendAt {
 		return
 	}
-	if probe.sendAt = never; !m.canTimeOut() || m.round.proposal != nil {
+	if probe.sendAt = never; !p.votes.canTimeOut() || p.round.proposal != nil {
 		return
 	}
-	_, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
+	_, isPending := p.pending[p.getPeer(p.round.proposer)]
 	switch {
 	case probe.isLookaheadDue:
 		probe.isLookaheadDue = false
-		m.probeValidator(m.round.proposer)
-		m.probeComingProposers()
-		m.scheduleProbe()
+		p.probeValidator(p.round.proposer)
+		p.probeComingProposers()
+		p.scheduleProbe()
 	case !probe.isSent:
-		m.probeValidator(m.round.proposer)
+		p.probeValidator(p.round.proposer)
 		// An answer is overdue by then.
-		probe.isSent, probe.sendAt = true, now+m.getNetworkDelay()+m.config.Timing.ProposalTimeout/8
+		probe.isSent, probe.sendAt = true, now+p.timer.getNetworkDelay()+p.config.Timing.ProposalTimeout/8
 	case isPending:
-		m.probeComingProposers()
+		p.probeComingProposers()
 	}
 }
 
 // probeComingProposers lets the waits for several stopped proposers overlap.
-func (m *Machine) probeComingProposers() {
-	lastRound := m.round.number + lookaheadRounds
-	if m.round.number >= schedule.FirstUnfilteredRound {
-		lastRound = m.round.number + lateLookaheadRounds
+func (p *prober) probeComingProposers() {
+	lastRound := p.round.number + lookaheadRounds
+	if p.round.number >= schedule.FirstUnfilteredRound {
+		lastRound = p.round.number + lateLookaheadRounds
 	}
-	for round := m.round.number + 1; round <= lastRound; round++ {
-		m.probeValidator(m.view.GetProposer(round))
+	for round := p.round.number + 1; round <= lastRound; round++ {
+		p.probeValidator(p.view.GetProposer(round))
 	}
-	m.probeValidator(m.view.PredictNextProposer(0))
+	p.probeValidator(p.view.PredictNextProposer(0))
 }
 
-func (m *Machine) probeValidator(index int) {
-	if index == m.selfIndex || !m.isReachable(index) {
+func (p *prober) probeValidator(index int) {
+	if index == p.selfIndex || !p.isReachable(index) {
 		return
 	}
-	peer, now := m.getPeer(index), m.getNow()
-	probe, isPending := m.probes.pending[peer]
+	peer, now := p.getPeer(index), p.getNow()
+	probe, isPending := p.pending[peer]
 	if !isPending {
 		probe.firstSentAt = now
 	}
-	if m.probes.pending == nil {
-		m.probes.pending = map[transport.PeerID]pendingProbe{}
+	if p.pending == nil {
+		p.pending = map[transport.PeerID]pendingProbe{}
 	}
 	probe.lastSentAt = now
-	m.probes.pending[peer] = probe
-	m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
+	p.pending[peer] = probe
+	p.sendToPeer(peer, &PositionRequest{Nonce: p.config.Nonce})
 }
 
 // getProbeDeadline returns when the proposer's silence ends the round. The timeout grows with the round, so that a slow network still decides.
-func (m *Machine) getProbeDeadline() time.Duration {
-	probe, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
+func (p *prober) getProbeDeadline() time.Duration {
+	probe, isPending := p.pending[p.getPeer(p.round.proposer)]
 	if !isPending {
 		return never
 	}
-	return probe.firstSentAt + m.getProposalTimeout() + m.getNetworkDelay() + m.getCheckExtension()
+	return probe.firstSentAt + p.timer.getProposalTimeout() + p.timer.getNetworkDelay() + p.timer.getCheckExtension()
 }
 
-func (m *Machine) recordProbeAnswer(peer transport.PeerID) { delete(m.probes.pending, peer) }
+func (p *prober) recordProbeAnswer(peer transport.PeerID) { delete(p.pending, peer) }

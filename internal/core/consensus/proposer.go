@@ -19,77 +19,88 @@ type proposerState struct {
 	hasChosen bool
 }
 
-func (m *Machine) startProposing() {
-	if m.round.proposing != nil || m.round.proposer != m.selfIndex || !m.canVote() {
+// proposerRole chooses and sends the proposals of this node (rule 1).
+type proposerRole struct {
+	*environment
+	candidates *candidateSet
+	guard      *signingGuard
+	timer      *roundTimer
+	lag        *lagRecovery
+	presence   *presenceTracker
+	rules      *roundRules
+
+	// state is nil unless this node proposes in the round.
+	state *proposerState
+}
+
+func (r *proposerRole) startProposing() {
+	if r.state != nil || r.round.proposer != r.selfIndex || !r.guard.canVote() {
 		return
 	}
-	now := m.getNow()
-	m.round.proposing = &proposerState{
-		reportedLocks: types.NewBitmap(m.view.Validators.GetCount(), m.selfIndex),
-		locksDeadline: now + m.getLockWait(), blockDeadline: now + 3*m.getLockWait(), cutAt: m.getCutTime(),
+	now := r.getNow()
+	r.state = &proposerState{
+		reportedLocks: types.NewBitmap(r.view.Validators.GetCount(), r.selfIndex),
+		locksDeadline: now + r.timer.getLockWait(), blockDeadline: now + 3*r.timer.getLockWait(), cutAt: r.getCutTime(),
 	}
-	if m.round.number > 0 {
+	if r.round.number > 0 {
 		// A collector may have withheld the certificate from validators that it means to lock late.
-		m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})
+		r.sendToAll(&CertificateMessage{Certificate: *r.round.admission})
 	}
 }
+
+func (r *proposerRole) stopProposing() { r.state = nil }
+
+func (r *proposerRole) isProposing() bool { return r.state != nil }
 
 // getCutTime returns when this node cuts its block of the round that it enters. After a parent from the future each validator
 // waits an interval from its own entry into the height, which the others have done if this node starts in a later round.
-func (m *Machine) getCutTime() time.Duration {
-	isParentFromFuture := m.view.Context.ParentTime >= m.config.Clock.GetWallTime()
-	if now := m.getNow(); m.round.number > 0 && isParentFromFuture && now < m.height.enteredAt+lagDelay {
-		return min(m.dueAt, max(now, m.pacer.tokenAt))
+func (r *proposerRole) getCutTime() time.Duration {
+	isParentFromFuture := r.view.Context.ParentTime >= r.config.Clock.GetWallTime()
+	if now := r.getNow(); r.round.number > 0 && isParentFromFuture && now < r.height.enteredAt+lagDelay {
+		return min(r.timer.dueAt, max(now, r.timer.pacer.tokenAt))
 	}
-	return m.dueAt
+	return r.timer.dueAt
 }
 
-// sendParentCommit sends the parent's commit certificate to the validators that have not confirmed the parent.
-func (m *Machine) sendParentCommit() {
-	if m.round.number == 0 && m.parentCommit != nil {
-		m.sendToIndexes(slices.Collect(m.selectMissing(m.view.GetHeight()).GetIndexes()), &CertificateMessage{Certificate: *m.parentCommit})
+func (r *proposerRole) handleLock(peer transport.PeerID, message *LockMessage) {
+	if message.Position.Compare(r.getPosition()) > 0 {
+		r.rules.handleCertificate(peer, message.Admission)
 	}
-}
-
-func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
-	if message.Position.Compare(m.GetPosition()) > 0 {
-		m.handleCertificate(peer, message.Admission)
+	if message.Position.Height > r.view.GetHeight() {
+		r.lag.deferMessage(peer, Position{Height: message.Position.Height}, message)
 	}
-	if message.Position.Height > m.view.GetHeight() {
-		m.deferMessage(peer, Position{Height: message.Position.Height}, message)
-	}
-	m.abstainIfFenced(peer, message.Position)
+	r.guard.abstainIfFenced(peer, message.Position)
 	// The sender waits for a proposal, and would complain if this node has none because it is past that round.
-	if m.sendMissingCertificates(peer, message.Position); m.height.commit != nil && message.Position.Height == m.view.GetHeight() {
-		m.sendToPeer(peer, &CertificateMessage{Certificate: *m.height.commit})
+	if r.sendMissingCertificates(peer, message.Position); r.height.commit != nil && message.Position.Height == r.view.GetHeight() {
+		r.sendToPeer(peer, &CertificateMessage{Certificate: *r.height.commit})
 	}
-	index, isValidator := m.view.Validators.FindNodeKey(peer)
-	if m.startProposing(); !isValidator || message.Position != m.GetPosition() || m.round.proposing == nil {
+	index, isValidator := r.view.Validators.FindNodeKey(peer)
+	if r.startProposing(); !isValidator || message.Position != r.getPosition() || r.state == nil {
 		return
 	}
 	// A validator that enters the round after the proposal may have lost that with the admitting certificate.
-	if m.round.proposal != nil && !m.round.proposing.reportedLocks.Contains(index) {
-		m.sendToPeer(peer, m.round.proposal)
+	if r.round.proposal != nil && !r.state.reportedLocks.Contains(index) {
+		r.sendToPeer(peer, r.round.proposal)
 	}
-	m.round.proposing.reportedLocks.Add(index)
+	r.state.reportedLocks.Add(index)
 	if message.Lock != nil {
-		m.handleCertificate(peer, *message.Lock)
-		m.requestLockedBlock(peer, message.Lock.ValueHash)
+		r.rules.handleCertificate(peer, *message.Lock)
+		r.candidates.requestLockedBlock(peer, message.Lock.ValueHash)
 	}
 }
 
 // tryPropose implements rule 1.
-func (m *Machine) tryPropose() bool {
-	m.startProposing()
-	state, now := m.round.proposing, m.getNow()
-	if state == nil || state.hasChosen || !m.canVote() || (now < state.locksDeadline && !m.hasAllLocks()) {
+func (r *proposerRole) tryPropose() bool {
+	r.startProposing()
+	state, now := r.state, r.getNow()
+	if state == nil || state.hasChosen || !r.guard.canVote() || (now < state.locksDeadline && !r.hasAllLocks()) {
 		return false
 	}
-	for _, polka := range slices.Backward(m.height.polkas) {
-		block := m.findCandidate(polka.ValueHash)
-		if m.isVotableBlock(block) {
+	for _, polka := range slices.Backward(r.height.polkas) {
+		block := r.candidates.findCandidate(polka.ValueHash)
+		if r.candidates.isVotableBlock(block) {
 			state.hasChosen = true
-			m.proposeBlock(block.manifest, new(polka.GetCertificate()))
+			r.proposeBlock(block.manifest, new(polka.GetCertificate()))
 			return true
 		}
 		if block.check == nil && now < state.blockDeadline {
@@ -97,46 +108,51 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: state.cutAt, EarliestAt: m.pacer.tokenAt, LastDeferredDeadline: m.height.lastDeferredDeadline})
+	r.emitEffect(BuildBlock{Round: r.round.number, DueAt: state.cutAt, EarliestAt: r.timer.pacer.tokenAt, LastDeferredDeadline: r.candidates.lastDeferredDeadline})
 	return true
 }
 
 // hasAllLocks does not wait for a disconnected validator, which could not receive the proposal either.
-func (m *Machine) hasAllLocks() bool {
-	for index := range m.view.Validators.GetCount() {
-		if !m.round.proposing.reportedLocks.Contains(index) && m.isReachable(index) {
+func (r *proposerRole) hasAllLocks() bool {
+	for index := range r.view.Validators.GetCount() {
+		if !r.state.reportedLocks.Contains(index) && r.isReachable(index) {
 			return false
 		}
 	}
 	return true
 }
 
-func (m *Machine) getProposerDeadline() time.Duration {
-	switch state := m.round.proposing; {
-	case state == nil || state.hasChosen || !m.canVote():
+func (r *proposerRole) shortenWaits(now time.Duration) {
+	if state := r.state; state != nil {
+		state.locksDeadline, state.blockDeadline = min(state.locksDeadline, now+r.timer.getLockWait()), min(state.blockDeadline, now+3*r.timer.getLockWait())
+	}
+}
+
+func (r *proposerRole) getProposerDeadline() time.Duration {
+	switch state := r.state; {
+	case state == nil || state.hasChosen || !r.guard.canVote():
 		return never
-	case m.getNow() < state.locksDeadline:
+	case r.getNow() < state.locksDeadline:
 		return state.locksDeadline
 	default:
 		return state.blockDeadline
 	}
 }
 
-// HandleBuiltBlock proposes the block that a BuildBlock effect asked for, unless its round is over.
-func (m *Machine) HandleBuiltBlock(round types.Round, manifest *types.Manifest) {
-	if round == m.round.number && manifest.Header.Context == m.view.Context && m.round.proposal == nil && m.canVote() {
-		m.proposeBlock(manifest, nil)
-		m.applyRules()
-	}
-}
-
-func (m *Machine) proposeBlock(manifest *types.Manifest, polka *types.Certificate) {
-	proposal, isSigned := m.signStatement(manifest.Header.GetStatement(types.Proposal, m.round.number), m.view.Validators, m.selfIndex)
+func (r *proposerRole) proposeBlock(manifest *types.Manifest, polka *types.Certificate) {
+	proposal, isSigned := r.guard.signStatement(manifest.Header.GetStatement(types.Proposal, r.round.number), r.view.Validators, r.selfIndex)
 	if !isSigned {
 		return
 	}
-	message := &ProposalMessage{Round: m.round.number, Signature: proposal.Signature, Manifest: manifest, Polka: polka}
-	m.sendParentCommit()
-	m.sendToAll(message)
-	m.handleProposal(m.config.Self, message)
+	message := &ProposalMessage{Round: r.round.number, Signature: proposal.Signature, Manifest: manifest, Polka: polka}
+	r.sendParentCommit()
+	r.sendToAll(message)
+	r.rules.handleProposal(r.config.Self, message)
+}
+
+// sendParentCommit sends the parent's commit certificate to the validators that have not confirmed the parent.
+func (r *proposerRole) sendParentCommit() {
+	if r.round.number == 0 && r.parentCommit != nil {
+		r.sendToIndexes(slices.Collect(r.presence.selectMissing(r.view.GetHeight()).GetIndexes()), &CertificateMessage{Certificate: *r.parentCommit})
+	}
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -24,15 +23,27 @@ type sighting struct {
 	unlinkedHeight types.Height
 }
 
+// reachabilityTracker knows which validators run.
+type reachabilityTracker struct {
+	*environment
+
+	// sightings is indexed by validator.
+	sightings []sighting
+}
+
+func (t *reachabilityTracker) resetSightings() {
+	t.sightings = make([]sighting, t.view.Validators.GetCount())
+}
+
 // recordSightings follows the entry into a height.
-func (m *Machine) recordSightings() {
-	height := m.view.GetHeight()
+func (t *reachabilityTracker) recordSightings() {
+	height := t.view.GetHeight()
 	var signers types.Bitmap
-	if parent := m.height.parentManifest; parent != nil && parent.Participation != nil && height > m.validatorsSeenFrom {
+	if parent := t.height.parentManifest; parent != nil && parent.Participation != nil && height > t.validatorsSeenFrom {
 		signers = parent.Participation.Signers
 	}
-	for index := range m.sightings {
-		if seen := &m.sightings[index]; m.isReachable(index) {
+	for index := range t.sightings {
+		if seen := &t.sightings[index]; t.isReachable(index) {
 			*seen = sighting{linkedHeight: height}
 		} else if signers.Contains(index) && seen.linkedHeight+participationAge < height {
 			seen.unlinkedHeight = height
@@ -41,23 +52,14 @@ func (m *Machine) recordSightings() {
 }
 
 // isRunning reports whether the validator at index is linked to this node, or takes part through other nodes.
-func (m *Machine) isRunning(index int) bool {
-	seenHeight := m.sightings[index].unlinkedHeight
-	return m.isReachable(index) || (seenHeight > 0 && m.view.GetHeight() < seenHeight+maxSightingAge)
+func (t *reachabilityTracker) isRunning(index int) bool {
+	seenHeight := t.sightings[index].unlinkedHeight
+	return t.isReachable(index) || (seenHeight > 0 && t.view.GetHeight() < seenHeight+maxSightingAge)
 }
 
 // requestProposal asks the collectors to forward the proposal of a running proposer that this node has no link to.
-func (m *Machine) requestProposal() {
-	if proposer := m.round.proposer; m.selfIndex >= 0 && !m.isReachable(proposer) && m.isRunning(proposer) {
-		m.sendToPeers(m.getVoteRecipients(0), &ProposalRequest{Position: m.GetPosition()})
-	}
-}
-
-func (m *Machine) handleProposalRequest(peer transport.PeerID, request *ProposalRequest) {
-	index, isValidator := m.view.Validators.FindNodeKey(peer)
-	if order := request.Position.Compare(m.GetPosition()); order > 0 {
-		m.deferMessage(peer, request.Position, request)
-	} else if order == 0 && isValidator {
-		m.round.requesters.Add(index)
+func (t *reachabilityTracker) requestProposal() {
+	if proposer := t.round.proposer; t.selfIndex >= 0 && !t.isReachable(proposer) && t.isRunning(proposer) {
+		t.sendToPeers(t.getVoteRecipients(0), &ProposalRequest{Position: t.getPosition()})
 	}
 }

@@ -19,14 +19,14 @@ const (
 
 // getDiscoveryPeriod returns how long after the start the fence waits for validators of a later set to dial this node and
 // prove that set. It is 0 if the tip is too recent for its epoch to have ended.
-func (m *Machine) getDiscoveryPeriod() time.Duration {
-	parameters, height := &m.view.Parameters, m.view.GetHeight()
+func (f *restartFence) getDiscoveryPeriod() time.Duration {
+	parameters, height := &f.view.Parameters, f.view.GetHeight()
 	remainingHeights := parameters.EpochLength.GetLastHeight(parameters.EpochLength.GetEpoch(height)) - height + 1
 	limit := maxDiscoveryPeriod
-	if m.view.Validators.IsQuorum(m.getOwnPower()) {
+	if f.view.Validators.IsQuorum(f.getOwnPower()) {
 		limit = maxLoneDiscoveryPeriod
 	}
-	now, tipTime := m.config.Clock.GetWallTime(), m.view.Context.ParentTime
+	now, tipTime := f.config.Clock.GetWallTime(), f.view.Context.ParentTime
 	if now+types.Time(parameters.MaxClockDriftMs) < tipTime {
 		// The clock is wrong, so the age is unknown.
 		return limit
@@ -43,55 +43,38 @@ func (m *Machine) getDiscoveryPeriod() time.Duration {
 //
 // A node without a record has no minHeight, because it needs a commit above its fence, which a stalled chain never supplies.
 // It does not count itself, so a quorum of other validators of the latest set has bounded what it signed before its start.
-func (m *Machine) checkProvenHeight() bool {
-	if m.fence.minHeight == 0 && m.record != nil {
-		m.fence.minHeight = m.config.GetProvenHeight()
+func (f *restartFence) checkProvenHeight() bool {
+	if f.minHeight == 0 && f.guard.record != nil {
+		f.minHeight = f.config.GetProvenHeight()
 	}
-	return !m.isProvenBehind() ||
-		(m.view.GetHeight() >= m.fence.minHeight && m.config.GetLatestValidators().GetHash() == m.view.GetValidatorsOfNextHeight().GetHash())
+	return !f.guard.isProvenBehind() ||
+		(f.view.GetHeight() >= f.minHeight && f.config.GetLatestValidators().GetHash() == f.view.GetValidatorsOfNextHeight().GetHash())
 }
 
 // detectRollback looks for the own precommit above the record of the start. An intact disk never has one, because a position
 // is synced before any vote in it. A new record proves nothing: the operator has recreated it for a key that signed before.
-func (m *Machine) detectRollback(view *schedule.View, parentCommit *types.SignedStatement) {
-	record, length := m.config.Record, view.Parameters.EpochLength
-	if m.fence.phase != phaseAsking || parentCommit == nil || record == nil || record.ContextHash == (types.Hash{}) || parentCommit.Height <= record.Position.Height {
+func (f *restartFence) detectRollback(view *schedule.View, parentCommit *types.SignedStatement) {
+	record, length := f.config.Record, view.Parameters.EpochLength
+	if f.guard.phase != phaseAsking || parentCommit == nil || record == nil || record.ContextHash == (types.Hash{}) || parentCommit.Height <= record.Position.Height {
 		return
 	}
 	index := -1
-	if parentCommit.Height == m.view.GetHeight() {
-		index = m.selfIndex
+	if parentCommit.Height == f.view.GetHeight() {
+		index = f.selfIndex
 	} else if length.GetEpoch(parentCommit.Height) == length.GetEpoch(view.GetHeight()) {
 		// State sync has skipped heights.
-		index = m.findSelf(view.Validators)
+		index = f.findSelf(view.Validators)
 	}
 	if index >= 0 && parentCommit.Signers.Contains(index) {
-		m.fence.isRollbackProven = true
+		f.isRollbackProven = true
 	}
 }
 
 // isAwaitingRollbackAnswers reports whether a rolled-back validator has caught up to another set, in which it is in every quorum,
 // and otherPower, which has answered, is under two thirds of the rest. Two quorums of that set can share this validator only.
 // It cannot wait for a quorum without itself: if the set is current, none exists. See journal/backup-forks-in-intermediate-epoch.md.
-func (m *Machine) isAwaitingRollbackAnswers(validators *types.ValidatorSet, ownPower, otherPower types.Power) bool {
+func (f *restartFence) isAwaitingRollbackAnswers(validators *types.ValidatorSet, ownPower, otherPower types.Power) bool {
 	remainingPower := validators.GetTotalPower() - ownPower
-	return m.fence.isRollbackProven && validators.GetHash() != m.fence.startValidatorsHash &&
+	return f.isRollbackProven && validators.GetHash() != f.startValidatorsHash &&
 		!validators.IsQuorum(remainingPower) && 3*otherPower < 2*remainingPower
-}
-
-// isProvenBehind ignores a certificate of the current height, whose block may need another round to be obtainable.
-func (m *Machine) isProvenBehind() bool { return m.config.GetProvenHeight() > m.view.GetHeight() }
-
-// isSuperseded stops a validator that gets the proof only after its fence. No quorum exists without it, so its key has
-// decided this height already. A smaller validator goes on, or a forged certificate would keep its own evidence from a block.
-func (m *Machine) isSuperseded() bool {
-	validators := m.view.Validators
-	return !validators.IsQuorum(validators.GetTotalPower()-m.getOwnPower()) && m.isProvenBehind()
-}
-
-func (m *Machine) getOwnPower() types.Power {
-	if m.selfIndex < 0 {
-		return 0
-	}
-	return m.view.Validators.GetValidator(m.selfIndex).Power
 }

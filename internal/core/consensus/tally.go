@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // tally counts the votes of one step, at most one for each validator, and aggregates them. Votes are
 // not verified singly: each came over its signer's authenticated link, so it can mask nobody else's.
 type tally struct {
-	machine    *Machine
+	factory    *tallyFactory
 	scheme     types.Scheme
 	validators *types.ValidatorSet
 	voters     types.Bitmap
@@ -41,10 +42,20 @@ type talliedVote struct {
 	isSuspect bool
 }
 
-func (m *Machine) newTally(validators *types.ValidatorSet) *tally {
-	chainID := m.view.ChainID
+// tallyFactory gives each tally what its background checks need.
+type tallyFactory struct {
+	*environment
+
+	filter *peerFilter
+	// dispatchMessage and applyRules are those of the Machine, to which a finished check is a new event.
+	dispatchMessage func(transport.PeerID, Message)
+	applyRules      func()
+}
+
+func (f *tallyFactory) newTally(validators *types.ValidatorSet) *tally {
+	chainID := f.view.ChainID
 	return &tally{
-		machine: m, scheme: m.config.Scheme, validators: validators,
+		factory: f, scheme: f.config.Scheme, validators: validators,
 		voters: types.NewBitmap(validators.GetCount()), groups: map[types.Statement]*voteGroup{},
 		getSigningBytes: func(statement types.Statement) []byte { return statement.GetSigningBytes(chainID) },
 		newMessage:      func(vote types.SignedStatement) Message { return &VoteMessage{Vote: vote} },
@@ -117,7 +128,7 @@ func (t *tally) startCheck(statement types.Statement, group *voteGroup) {
 	subsets := t.takeSubsets(group)
 	areValid := make([]bool, len(subsets))
 	group.isChecking = true
-	t.machine.emitEffect(RunInBackground{
+	t.factory.emitEffect(RunInBackground{
 		Work: func() {
 			for offset, subset := range subsets {
 				_, areValid[offset] = t.sumVotes(group.message, subset)
@@ -130,10 +141,10 @@ func (t *tally) startCheck(statement types.Statement, group *voteGroup) {
 			if group.isChecking = false; len(group.verified) > 0 {
 				first := group.verified[0]
 				aggregate := types.Aggregate{Signers: types.NewBitmap(t.validators.GetCount(), first.index), Signature: first.signature}
-				t.machine.dispatchMessage(t.validators.GetValidator(first.index).NodeKey, t.newMessage(types.SignedStatement{Statement: statement, Aggregate: aggregate}))
+				t.factory.dispatchMessage(t.validators.GetValidator(first.index).NodeKey, t.newMessage(types.SignedStatement{Statement: statement, Aggregate: aggregate}))
 			}
 			t.startCheck(statement, group)
-			t.machine.applyRules()
+			t.factory.applyRules()
 		},
 	})
 }
@@ -168,7 +179,7 @@ func (t *tally) recordCheck(group *voteGroup, subset []talliedVote, isValid bool
 			group.unverified = append(group.unverified, vote)
 		default:
 			group.power -= validator.Power
-			t.machine.distrustPeer(validator.NodeKey)
+			t.factory.filter.distrustPeer(validator.NodeKey)
 		}
 	}
 }

@@ -24,73 +24,154 @@ const (
 	minRoundTripDecrease, roundTripCheckInterval = maxProposerRoundTrip, 250 * time.Millisecond
 )
 
+// roundTimer derives the times of the height and the round. Nothing that it computes carries safety.
+type roundTimer struct {
+	*environment
+
+	// dueAt is when this height's block is due. Its proposer, which has another clock and saw the parent at another time, can
+	// take it to be due up to dueTolerance later.
+	dueAt, dueTolerance time.Duration
+	pacer               pacer
+	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
+	// It lengthens the timers, because under load validators finish a height further apart.
+	loadDelay time.Duration
+	// saturatedUntil is the end of the saturationPeriod of the last scheduling delay.
+	saturatedUntil  time.Duration
+	quorumRoundTrip time.Duration
+	lateness        lateness
+
+	// The remaining fields are the round's. timelyUntil is when its block must be in hand.
+	timelyUntil, roundTrip time.Duration
+	checkTime              stopwatch
+	// roundTripCheckAt is when roundTrip is measured again, or never. isShortened says that it has fallen during the round.
+	roundTripCheckAt        time.Duration
+	isShortened, isStreamed bool
+}
+
+// lateness counts the messages that show the timeouts of a height to be too short.
+type lateness struct {
+	// In lateRoundCount rounds above fastGrowthRounds, up to lastLateRound, latePower has exceeded a third of the power.
+	lateRoundCount, lastLateRound types.Round
+	// lateSenders, who hold latePower, have sent a message of an earlier round since lastLateRound.
+	lateSenders types.Bitmap
+	latePower   types.Power
+}
+
+// scheduleBlock derives the times of the new height from the state of the parent's.
+func (t *roundTimer) scheduleBlock(isFirstHeight bool) {
+	now, interval, parentDueAt := t.getNow(), t.view.Parameters.GetBlockInterval(), t.dueAt
+	if !isFirstHeight {
+		t.pacer.spendToken(now, t.measurePaceInterval(t.view))
+	}
+	t.quorumRoundTrip, t.lateness = t.measureQuorumRoundTrip(), lateness{}
+	latestAt := max(now+t.getTimeUntilDue(), t.pacer.tokenAt)
+	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
+	if t.dueAt = latestAt; !isFirstHeight {
+		earliestAt := now
+		if t.height.seenAt != never {
+			earliestAt = max(now, t.height.seenAt+interval)
+		}
+		t.dueAt = min(latestAt, max(earliestAt, t.pacer.tokenAt))
+	}
+	if t.loadDelay = 0; t.round.proposal != nil {
+		t.loadDelay = min(max(now-max(t.round.proposedAt, parentDueAt), 0), t.config.Timing.DecisionTimeout)
+		// A backdated parent must not shorten the next proposer's time.
+		latestAt = max(latestAt, min(now, t.round.proposedAt)+interval)
+	}
+	// The proposer and the other voters can measure a longer pace interval than this node.
+	t.dueTolerance = latestAt - t.dueAt + max(maxGossipInterval-interval, 0)
+}
+
+// getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
+func (t *roundTimer) getTimeUntilDue() time.Duration {
+	interval := int64(t.view.Parameters.BlockIntervalMs)
+	remaining := int64(t.view.Context.ParentTime) + interval - int64(t.config.Clock.GetWallTime())
+	return time.Duration(min(max(remaining, 0), interval)) * time.Millisecond
+}
+
+// startRoundTimers leaves the proposer its waits for locks and for a polka's block.
+func (t *roundTimer) startRoundTimers() {
+	if t.round.number > 0 { // Links may have come up or become slower during the height.
+		t.quorumRoundTrip = t.measureQuorumRoundTrip()
+	}
+	t.roundTrip = t.includeProposerRoundTrip(t.quorumRoundTrip)
+	t.timelyUntil = t.computeTimelyUntil()
+	t.isStreamed, t.isShortened = false, false
+	t.checkTime.startedAt, t.checkTime.elapsed = t.getNow(), 0
+	t.scheduleRoundTripCheck()
+}
+
 // measureQuorumRoundTrip returns the shortest round trip within which a quorum lies, or else the longest of a live
 // link. Faulty validators cannot raise it above an honest one's.
-func (m *Machine) measureQuorumRoundTrip() (roundTrip time.Duration) {
+func (t *roundTimer) measureQuorumRoundTrip() (roundTrip time.Duration) {
 	type link struct {
 		roundTrip time.Duration
 		power     types.Power
 	}
-	links := make([]link, 0, m.view.Validators.GetCount())
-	for index, validator := range m.view.Validators.GetValidators() {
-		if index == m.selfIndex {
+	links := make([]link, 0, t.view.Validators.GetCount())
+	for index, validator := range t.view.Validators.GetValidators() {
+		if index == t.selfIndex {
 			links = append(links, link{power: validator.Power})
-		} else if measured, isLive := m.config.GetRoundTrip(validator.NodeKey); isLive {
+		} else if measured, isLive := t.config.GetRoundTrip(validator.NodeKey); isLive {
 			links = append(links, link{measured, validator.Power})
 		}
 	}
 	slices.SortFunc(links, func(left, right link) int { return cmp.Compare(left.roundTrip, right.roundTrip) })
 	var power types.Power
 	for _, next := range links {
-		if roundTrip, power = next.roundTrip, power+next.power; m.view.Validators.IsQuorum(power) {
+		if roundTrip, power = next.roundTrip, power+next.power; t.view.Validators.IsQuorum(power) {
 			break
 		}
 	}
 	return roundTrip
 }
 
-// isFilteredRound reports whether the round's proposer is neither absent nor demoted, and can be demoted for it. In
-// later rounds the timeouts grow, and any proposal earns the decision timeout, so that a slow network still decides.
-func (m *Machine) isFilteredRound() bool { return m.round.number < schedule.FirstUnfilteredRound }
-
-// stopwatch sums the periods in which it runs.
-type stopwatch struct {
-	isRunning          bool
-	startedAt, elapsed time.Duration
+// includeProposerRoundTrip returns the round trip on which the round's timers are based.
+func (t *roundTimer) includeProposerRoundTrip(quorumRoundTrip time.Duration) time.Duration {
+	proposerRoundTrip, _ := t.config.GetRoundTrip(t.getPeer(t.round.proposer))
+	return max(quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
 }
 
-func (s *stopwatch) setRunning(now time.Duration, isRunning bool) {
-	if s.isRunning {
-		s.elapsed += now - s.startedAt
+// computeTimelyUntil returns roundState.timelyUntil for a round that starts now.
+func (t *roundTimer) computeTimelyUntil() time.Duration {
+	return max(t.getNow(), t.dueAt+t.dueTolerance) + t.getProposalTimeout()*timelyEighths/8 + 3*t.getLockWait() + t.getNetworkDelay()
+}
+
+// getTimelyDeadline adds the time to pull the missing batches, and TCP's slow start for those that are arriving.
+// A faulty entry node can show them to the
+// proposer's site alone, which must not cost the proposer its round.
+func (t *roundTimer) getTimelyDeadline() time.Duration {
+	if t.round.proposal == nil {
+		return t.timelyUntil + t.getCheckExtension()
 	}
-	s.isRunning, s.startedAt = isRunning, now
+	return t.timelyUntil + t.getCheckExtension() + min(pullRoundTrips*t.roundTrip+transport.GetSlowStartTime(t.config.GetLateBytes(), t.roundTrip), maxPullRoundTrips*t.roundTrip)
 }
 
-// HandleChecking reports that this node has started or stopped checking slices.
-func (m *Machine) HandleChecking(isChecking bool) {
-	m.checkTime.setRunning(m.getNow(), isChecking)
+// getNetworkDelay returns what distance and load add to one step of a round.
+func (t *roundTimer) getNetworkDelay() time.Duration { return t.roundTrip + t.loadDelay/2 }
+
+// getProposalTimeout returns Timing.ProposalTimeout for the current round.
+func (t *roundTimer) getProposalTimeout() time.Duration {
+	return t.scaleForRound(t.config.Timing.ProposalTimeout, max(t.round.number+1, schedule.FirstUnfilteredRound)-schedule.FirstUnfilteredRound)
 }
 
-// getCheckExtension returns the time that this node has spent on slices in this round. A faulty proposer chooses that time, so it has a
-// bound. While a check runs, the result is that bound.
-func (m *Machine) getCheckExtension() time.Duration {
-	limit := m.config.Timing.DecisionTimeout / 2
-	if m.checkTime.isRunning {
-		return limit
+func (t *roundTimer) getLockWait() time.Duration {
+	if t.round.number == 0 {
+		return 0
 	}
-	return min(m.checkTime.elapsed, limit)
+	return t.scaleForRound(t.config.Timing.LockWait, 2*(t.round.number-1)) + t.roundTrip
 }
 
 // scaleForRound returns the value of a round-0 timeout in round.
-func (m *Machine) scaleForRound(base time.Duration, round types.Round) time.Duration {
-	fastRounds := min(round, fastGrowthRounds+m.height.lateRoundCount)
+func (t *roundTimer) scaleForRound(base time.Duration, round types.Round) time.Duration {
+	fastRounds := min(round, fastGrowthRounds+t.lateness.lateRoundCount)
 	return base + base/2*time.Duration(fastRounds) + base/512*time.Duration(round-fastRounds)
 }
 
 // recordLateMessage lets the timeouts grow fast for one more round once validators with over a third of the power have sent a
 // proposal or a vote for a round which this node has left. They add up across rounds, because a proposal has one sender.
-func (m *Machine) recordLateMessage(peer transport.PeerID, message Message) {
-	if m.round.number <= max(fastGrowthRounds, m.height.lastLateRound) {
+func (t *roundTimer) recordLateMessage(peer transport.PeerID, message Message) {
+	if t.round.number <= max(fastGrowthRounds, t.lateness.lastLateRound) {
 		return
 	}
 	var position Position
@@ -99,143 +180,53 @@ func (m *Machine) recordLateMessage(peer transport.PeerID, message Message) {
 	} else if vote, isVote := message.(*VoteMessage); isVote && (vote.Vote.Type == types.Prevote || vote.Vote.Type == types.Precommit) {
 		position = Position{vote.Vote.Height, vote.Vote.Round}
 	}
-	validators, height := m.view.Validators, &m.height
+	validators, state := t.view.Validators, &t.lateness
 	index, isValidator := validators.FindNodeKey(peer)
-	if !isValidator || position.Height != m.view.GetHeight() || position.Round >= m.round.number || height.lateSenders.Contains(index) {
+	if !isValidator || position.Height != t.view.GetHeight() || position.Round >= t.round.number || state.lateSenders.Contains(index) {
 		return
 	}
-	if height.lateSenders == nil {
-		height.lateSenders = types.NewBitmap(validators.GetCount())
+	if state.lateSenders == nil {
+		state.lateSenders = types.NewBitmap(validators.GetCount())
 	}
-	height.lateSenders.Add(index)
-	if height.latePower += validators.GetValidator(index).Power; 3*height.latePower > validators.GetTotalPower() {
-		height.lateRoundCount, height.lastLateRound = height.lateRoundCount+1, m.round.number
-		height.lateSenders, height.latePower = nil, 0
-	}
-}
-
-// getProposalTimeout returns Timing.ProposalTimeout for the current round.
-func (m *Machine) getProposalTimeout() time.Duration {
-	return m.scaleForRound(m.config.Timing.ProposalTimeout, max(m.round.number+1, schedule.FirstUnfilteredRound)-schedule.FirstUnfilteredRound)
-}
-
-func (m *Machine) getLockWait() time.Duration {
-	if m.round.number == 0 {
-		return 0
-	}
-	return m.scaleForRound(m.config.Timing.LockWait, 2*(m.round.number-1)) + m.round.roundTrip
-}
-
-// startRoundTimers leaves the proposer its waits for locks and for a polka's block.
-func (m *Machine) startRoundTimers() {
-	if m.round.number > 0 { // Links may have come up or become slower during the height.
-		m.height.quorumRoundTrip = m.measureQuorumRoundTrip()
-	}
-	m.round.roundTrip = m.includeProposerRoundTrip(m.height.quorumRoundTrip)
-	m.round.timelyUntil = m.computeTimelyUntil()
-	m.checkTime.startedAt, m.checkTime.elapsed = m.getNow(), 0
-	m.scheduleRoundTripCheck()
-	m.startProbing()
-}
-
-// includeProposerRoundTrip returns the round trip on which the round's timers are based.
-func (m *Machine) includeProposerRoundTrip(quorumRoundTrip time.Duration) time.Duration {
-	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
-	return max(quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
-}
-
-// computeTimelyUntil returns roundState.timelyUntil for a round that starts now.
-func (m *Machine) computeTimelyUntil() time.Duration {
-	return max(m.getNow(), m.dueAt+m.dueTolerance) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
-}
-
-func (m *Machine) scheduleRoundTripCheck() {
-	if m.round.roundTripCheckAt = never; m.round.roundTrip > minRoundTripDecrease {
-		m.round.roundTripCheckAt = m.getNow() + roundTripCheckInterval
+	state.lateSenders.Add(index)
+	if state.latePower += validators.GetValidator(index).Power; 3*state.latePower > validators.GetTotalPower() {
+		state.lateRoundCount, state.lastLateRound = state.lateRoundCount+1, t.round.number
+		state.lateSenders, state.latePower = nil, 0
 	}
 }
 
-// shortenRoundIfFaster restarts the round's timers if the network has become faster. It postpones none.
+// recordStreamedPart gives time to a proposer that is late but alive. Ending its round would discard the work on its slices.
+func (t *roundTimer) recordStreamedPart() {
+	if !t.isStreamed {
+		t.isStreamed = true
+		t.timelyUntil += t.getProposalTimeout() * streamingEighths / 8
+	}
+}
+
+// allowRecovery gives the proposer the time to obtain the parent. It counts from this node's entry into the height, so a false claim gains little.
+func (t *roundTimer) allowRecovery() {
+	recoveryTime := lagDelay + recoveryStepCount*(t.config.Timing.ProposalTimeout*timelyEighths/8+t.roundTrip) + t.loadDelay/2
+	t.timelyUntil = max(t.timelyUntil, t.height.enteredAt+recoveryTime)
+}
+
+func (t *roundTimer) scheduleRoundTripCheck() {
+	if t.roundTripCheckAt = never; t.roundTrip > minRoundTripDecrease {
+		t.roundTripCheckAt = t.getNow() + roundTripCheckInterval
+	}
+}
+
+// shortenRoundIfFaster restarts the round's timer if the network has become faster, and reports whether it has. It postpones nothing.
 // See journal/stale-delay-stalls-chain.md.
-func (m *Machine) shortenRoundIfFaster(now time.Duration) {
-	round := &m.round
-	if now < round.roundTripCheckAt {
-		return
-	}
-	defer m.scheduleRoundTripCheck()
-	roundTrip := m.includeProposerRoundTrip(m.measureQuorumRoundTrip())
-	if round.roundTrip-roundTrip <= minRoundTripDecrease {
-		return
-	}
-	round.roundTrip, round.isShortened = roundTrip, true
-	round.timelyUntil = min(round.timelyUntil, m.computeTimelyUntil())
-	if state := round.proposing; state != nil {
-		state.locksDeadline, state.blockDeadline = min(state.locksDeadline, now+m.getLockWait()), min(state.blockDeadline, now+3*m.getLockWait())
-	}
-	for _, own := range m.getPendingVotes() {
-		own.retryAt = min(own.retryAt, now+m.config.Timing.RetryDelay+m.getNetworkDelay())
-	}
-}
-
-// getTimelyDeadline adds the time to pull the missing batches, and TCP's slow start for those that are arriving.
-// A faulty entry node can show them to the
-// proposer's site alone, which must not cost the proposer its round.
-func (m *Machine) getTimelyDeadline() time.Duration {
-	if m.round.proposal == nil {
-		return m.round.timelyUntil + m.getCheckExtension()
-	}
-	return m.round.timelyUntil + m.getCheckExtension() + min(pullRoundTrips*m.round.roundTrip+transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxPullRoundTrips*m.round.roundTrip)
-}
-
-// getNetworkDelay returns what distance and load add to one step of a round.
-func (m *Machine) getNetworkDelay() time.Duration { return m.round.roundTrip + m.loadDelay/2 }
-
-// HandleStreamedPart reports a part from the proposer of position. Ending a round whose proposer is
-// late but alive would discard the work on its slices.
-func (m *Machine) HandleStreamedPart(position Position) {
-	if position != m.GetPosition() || m.round.proposal != nil {
-		return
-	}
-	if !m.round.isStreamed {
-		m.round.isStreamed = true
-		m.round.timelyUntil += m.getProposalTimeout() * streamingEighths / 8
-	}
-	m.recordProbeAnswer(m.getPeer(m.round.proposer))
-	m.scheduleProbe()
-}
-
-// hasProposedBlock reports whether this node has the round's proposal, and its parts or a certificate that others have them.
-func (m *Machine) hasProposedBlock() bool {
-	proposal := m.round.proposal
-	if proposal == nil {
+func (t *roundTimer) shortenRoundIfFaster(now time.Duration) bool {
+	if now < t.roundTripCheckAt {
 		return false
 	}
-	block := m.findCandidate(m.round.payloadHash)
-	return proposal.Polka != nil || (block != nil && (block.check != nil || block.certificate != nil || m.config.IsBlockReceived(block.payloadHash)))
-}
-
-// hasProposerLeft reports whether the proposer has stopped, restarted or given up its round. Parts that were in flight
-// still have the time of a proposal.
-func (m *Machine) hasProposerLeft() bool {
-	proposer, timeouts := m.round.proposer, m.height.tallies[tallyKey{types.Timeout, m.round.number}]
-	return !m.isRunning(proposer) || m.round.abstainers.Contains(proposer) || (timeouts != nil && timeouts.voters.Contains(proposer))
-}
-
-// getRoundDeadline returns when this node times out.
-func (m *Machine) getRoundDeadline() time.Duration {
-	round := &m.round
-	proposalDeadline := m.getTimelyDeadline() + m.getProposalTimeout()*(8-timelyEighths)/8 + m.getNetworkDelay() + m.loadDelay/2
-	decisionDeadline := round.proposedAt + m.scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay + m.getCheckExtension()
-	switch {
-	case round.proposal == nil:
-		return min(proposalDeadline, m.getProbeDeadline())
-	case (m.isFilteredRound() || m.hasProposerLeft()) && !m.hasProposedBlock():
-		return proposalDeadline
-	case m.isFilteredRound() && round.ownVotes[types.Prevote] != nil && m.findPolka(round.number) == nil && m.height.commit == nil:
-		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
-		// deadline leaves a timely prevote one retry, and a late one a step.
-		return max(proposalDeadline, round.prevotedAt+m.getNetworkDelay()+m.loadDelay/2) + m.config.Timing.RetryDelay/2
-	default:
-		return decisionDeadline
+	defer t.scheduleRoundTripCheck()
+	roundTrip := t.includeProposerRoundTrip(t.measureQuorumRoundTrip())
+	if t.roundTrip-roundTrip <= minRoundTripDecrease {
+		return false
 	}
+	t.roundTrip, t.isShortened = roundTrip, true
+	t.timelyUntil = min(t.timelyUntil, t.computeTimelyUntil())
+	return true
 }

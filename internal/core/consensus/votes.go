@@ -21,34 +21,69 @@ type ownVote struct {
 	retryAt    time.Duration
 }
 
-func (m *Machine) castVote(statement types.Statement) {
-	if m.fence.phase != phaseSigning {
+// voteCollector sends this node's prevotes, precommits and timeouts, and turns those that it receives into certificates.
+type voteCollector struct {
+	*environment
+	tallyFactory *tallyFactory
+	guard        *signingGuard
+	timer        *roundTimer
+	lag          *lagRecovery
+
+	// onCertificate receives each certificate that this node builds.
+	onCertificate func(transport.PeerID, types.SignedStatement)
+	tallies       map[tallyKey]*tally
+	// ownVotes holds this node's votes of the round, by statement type.
+	ownVotes [types.Timeout + 1]*ownVote
+}
+
+func (c *voteCollector) clearTallies() { c.tallies = map[tallyKey]*tally{} }
+
+// startCollecting follows the entry into a round.
+func (c *voteCollector) startCollecting() {
+	clear(c.ownVotes[:])
+	maps.DeleteFunc(c.tallies, func(key tallyKey, _ *tally) bool { return key.round+1 < c.round.number })
+}
+
+func (c *voteCollector) hasVoted(statementType types.StatementType) bool {
+	return c.ownVotes[statementType] != nil
+}
+
+// getTimedOut returns the validators whose timeout of this round has arrived, or nil.
+func (c *voteCollector) getTimedOut() types.Bitmap {
+	if timeouts := c.tallies[tallyKey{types.Timeout, c.round.number}]; timeouts != nil {
+		return timeouts.voters
+	}
+	return nil
+}
+
+func (c *voteCollector) castVote(statement types.Statement) {
+	if c.guard.phase != phaseSigning {
 		return
 	}
-	vote, isSigned := m.signStatement(statement, m.view.Validators, m.selfIndex)
+	vote, isSigned := c.guard.signStatement(statement, c.view.Validators, c.selfIndex)
 	if !isSigned {
 		return
 	}
-	own := &ownVote{vote: vote, retryAt: m.getNow() + m.config.Timing.RetryDelay + m.getNetworkDelay()}
-	recipients := m.getVoteRecipients(0)
-	if !m.canVote() {
+	own := &ownVote{vote: vote, retryAt: c.getNow() + c.config.Timing.RetryDelay + c.timer.getNetworkDelay()}
+	recipients := c.getVoteRecipients(0)
+	if !c.guard.canVote() {
 		// Everyone learns of a fenced validator, so that a round which needs its vote ends at once.
-		recipients = getPeers(m.view.Validators)
+		recipients = getPeers(c.view.Validators)
 	} else if statement.Type == types.Timeout {
 		// The first collectors may be why the round has failed.
-		recipients = m.getVoteRecipients(1)
+		recipients = c.getVoteRecipients(1)
 	}
-	m.round.ownVotes[statement.Type] = own
-	m.observeVerified(m.config.Self, vote, m.view.Validators)
-	m.sendToPeers(recipients, &VoteMessage{Vote: vote})
-	m.handleVote(m.config.Self, &VoteMessage{Vote: vote})
+	c.ownVotes[statement.Type] = own
+	c.observeVerified(c.config.Self, vote, c.view.Validators)
+	c.sendToPeers(recipients, &VoteMessage{Vote: vote})
+	c.handleVote(c.config.Self, &VoteMessage{Vote: vote})
 }
 
 // getPendingVotes returns this round's own votes that no known certificate covers.
-func (m *Machine) getPendingVotes() []*ownVote {
+func (c *voteCollector) getPendingVotes() []*ownVote {
 	var pending []*ownVote
-	for _, own := range m.round.ownVotes {
-		if own != nil && m.findCertificate(own.vote.Statement) == nil {
+	for _, own := range c.ownVotes {
+		if own != nil && c.findCertificate(own.vote.Statement) == nil {
 			pending = append(pending, own)
 		}
 	}
@@ -56,101 +91,111 @@ func (m *Machine) getPendingVotes() []*ownVote {
 }
 
 // retryVotes is the fallback for failed collectors.
-func (m *Machine) retryVotes(now time.Duration) {
-	for _, own := range m.getPendingVotes() {
+func (c *voteCollector) retryVotes(now time.Duration) {
+	for _, own := range c.getPendingVotes() {
 		if now < own.retryAt {
 			continue
 		}
 		if own.retryCount++; own.retryCount < fastRetryCount {
-			own.retryAt = now + m.config.Timing.RetryDelay + m.round.roundTrip
+			own.retryAt = now + c.config.Timing.RetryDelay + c.timer.roundTrip
 		} else {
 			own.retryAt = now + maxRetryDelay
 		}
-		m.sendToPeers(m.getVoteRecipients(own.retryCount), &VoteMessage{Vote: own.vote, IsRetry: true})
+		c.sendToPeers(c.getVoteRecipients(own.retryCount), &VoteMessage{Vote: own.vote, IsRetry: true})
 	}
 }
 
-func (m *Machine) getVoteRetryDeadline() time.Duration {
+// resendVotes sends a new link the pending votes that it may have missed.
+func (c *voteCollector) resendVotes(peer transport.PeerID) {
+	for _, own := range c.getPendingVotes() {
+		if own.retryCount > 0 || !c.guard.canVote() || slices.Contains(c.getVoteRecipients(0), peer) {
+			c.sendToPeer(peer, &VoteMessage{Vote: own.vote, IsRetry: true})
+		}
+	}
+}
+
+func (c *voteCollector) shortenRetryDelays(now time.Duration) {
+	for _, own := range c.getPendingVotes() {
+		own.retryAt = min(own.retryAt, now+c.config.Timing.RetryDelay+c.timer.getNetworkDelay())
+	}
+}
+
+func (c *voteCollector) getVoteRetryDeadline() time.Duration {
 	deadline := never
-	for _, own := range m.getPendingVotes() {
+	for _, own := range c.getPendingVotes() {
 		deadline = min(deadline, own.retryAt)
 	}
 	return deadline
 }
 
-// findVoter returns the index of peer in validators, if vote is that validator's own.
-func findVoter(validators *types.ValidatorSet, peer transport.PeerID, vote types.SignedStatement) (int, bool) {
-	index, isValidator := validators.FindNodeKey(peer)
-	return index, isValidator && vote.Signers.GetCount() == 1 && vote.Signers.Contains(index)
-}
-
 // handleVote collects a vote. Any node that receives a quorum of them builds the certificate.
-func (m *Machine) handleVote(peer transport.PeerID, message *VoteMessage) {
+func (c *voteCollector) handleVote(peer transport.PeerID, message *VoteMessage) {
 	vote := message.Vote
 	position := Position{vote.Height, vote.Round}
 	switch {
 	case vote.Type == types.Proposal:
-	case vote.Type == types.Confirm:
-		m.recordPresence(peer, vote.Height+1)
-		m.handleConfirmVote(peer, message)
-	case vote.Height > m.view.GetHeight():
-		m.deferMessage(peer, Position{Height: vote.Height}, message)
-	case vote.Height == m.view.GetHeight() && vote.Round > m.round.number+1:
-		m.deferMessage(peer, position, message)
-	case vote.Height < m.view.GetHeight():
+	case vote.Height > c.view.GetHeight():
+		c.lag.deferMessage(peer, Position{Height: vote.Height}, message)
+	case vote.Height == c.view.GetHeight() && vote.Round > c.round.number+1:
+		c.lag.deferMessage(peer, position, message)
+	case vote.Height < c.view.GetHeight():
 		if message.IsRetry {
-			m.sendMissingCertificates(peer, position)
+			c.sendMissingCertificates(peer, position)
 		}
 	default:
-		m.handleCurrentVote(peer, message)
+		c.handleCurrentVote(peer, message)
 	}
 }
 
-func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage) {
+func (c *voteCollector) handleCurrentVote(peer transport.PeerID, message *VoteMessage) {
 	vote := message.Vote
-	known := m.findCertificate(vote.Statement)
+	known := c.findCertificate(vote.Statement)
 	if message.IsRetry {
-		m.abstainIfFenced(peer, Position{vote.Height, vote.Round})
+		c.guard.abstainIfFenced(peer, Position{vote.Height, vote.Round})
 		switch {
 		case known != nil:
-			m.sendToPeer(peer, &CertificateMessage{Certificate: *known})
-		case vote.Round > m.round.number:
-			m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
+			c.sendToPeer(peer, &CertificateMessage{Certificate: *known})
+		case vote.Round > c.round.number:
+			c.sendToPeer(peer, &StatusMessage{Position: c.getPosition()})
 		default:
-			m.sendMissingCertificates(peer, Position{vote.Height, vote.Round})
+			c.sendMissingCertificates(peer, Position{vote.Height, vote.Round})
 		}
 	}
-	index, isVoter := findVoter(m.view.Validators, peer, vote)
-	if known != nil || !isVoter || vote.Round+1 < m.round.number {
+	index, isVoter := findVoter(c.view.Validators, peer, vote)
+	if known != nil || !isVoter || vote.Round+1 < c.round.number {
 		return
 	}
 	key := tallyKey{vote.Type, vote.Round}
-	if m.height.tallies[key] == nil {
-		m.height.tallies[key] = m.newTally(m.view.Validators)
+	if c.tallies[key] == nil {
+		c.tallies[key] = c.tallyFactory.newTally(c.view.Validators)
 	}
-	votes := m.height.tallies[key]
+	votes := c.tallies[key]
 	votes.addVote(index, vote)
-	if !m.isCertificateNew(vote.Statement) {
+	if !c.isCertificateNew(vote.Statement) {
 		return
 	}
 	if certificate := votes.buildCertificate(vote.Statement); certificate != nil {
-		m.publishCertificate(*certificate, votes)
-		m.applyCertificate(m.config.Self, *certificate)
+		c.publishCertificate(*certificate, votes)
+		c.onCertificate(c.config.Self, *certificate)
 	}
 }
 
 // publishCertificate sends a first collector's certificate to everyone, and a fallback collector's to
 // the validators that turned to it.
-func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *tally) {
+func (c *voteCollector) publishCertificate(certificate types.SignedStatement, votes *tally) {
 	message := &CertificateMessage{Certificate: certificate}
-	rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex)
+	rank := slices.Index(c.view.GetCollectors(certificate.Round, c.config.Timing.CollectorCount), c.selfIndex)
 	// A timeout certificate is rare and often needed by distant voters whose own collectors have failed.
-	if !m.publishAsCollector(message, rank, Position{certificate.Height, certificate.Round}) || (rank < 0 && certificate.Type == types.Timeout) {
-		m.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)
+	if !c.publishAsCollector(message, rank, Position{certificate.Height, certificate.Round}) || (rank < 0 && certificate.Type == types.Timeout) {
+		c.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)
 	}
-	m.observeVerified(m.config.Self, certificate, votes.validators)
+	c.observeVerified(c.config.Self, certificate, votes.validators)
 }
 
-func (m *Machine) dropOldTallies() {
-	maps.DeleteFunc(m.height.tallies, func(key tallyKey, _ *tally) bool { return key.round+1 < m.round.number })
+func (c *voteCollector) canTimeOut() bool { return c.guard.isActive() && !c.hasVoted(types.Timeout) }
+
+// findVoter returns the index of peer in validators, if vote is that validator's own.
+func findVoter(validators *types.ValidatorSet, peer transport.PeerID, vote types.SignedStatement) (int, bool) {
+	index, isValidator := validators.FindNodeKey(peer)
+	return index, isValidator && vote.Signers.GetCount() == 1 && vote.Signers.Contains(index)
 }

@@ -10,63 +10,61 @@ const (
 	evidenceRules   = "./internal/core/evidence"
 	evidenceService = "./internal/network/evidencenet"
 
-	sectionFile     = "internal/core/evidence/section.go"
-	voteCheckerFile = "internal/network/evidencenet/vote_checker.go"
-	signerFile      = "internal/core/signer/signer.go"
-	fenceFile       = "internal/core/consensus/fence.go"
-	machineFile     = "internal/core/consensus/machine.go"
-	proposerFile    = "internal/core/consensus/proposer.go"
-	roundFile       = "internal/core/consensus/round.go"
-	stateFile       = "internal/core/consensus/state.go"
+	sectionFile      = "internal/core/evidence/section.go"
+	voteCheckerFile  = "internal/network/evidencenet/vote_checker.go"
+	signerFile       = "internal/core/signer/signer.go"
+	fenceFile        = "internal/core/consensus/fence.go"
+	machineFile      = "internal/core/consensus/machine.go"
+	proposerFile     = "internal/core/consensus/proposer.go"
+	roundFile        = "internal/core/consensus/round.go"
+	acceptanceFile   = "internal/core/consensus/acceptance.go"
+	candidatesFile   = "internal/core/consensus/candidates.go"
+	certificatesFile = "internal/core/consensus/certificates.go"
+	signingGuardFile = "internal/core/consensus/signing_guard.go"
+	timeoutsFile     = "internal/core/consensus/timeouts.go"
+	votesFile        = "internal/core/consensus/votes.go"
+	stateFile        = "internal/core/consensus/state.go"
 )
 
 var mutants = []mutant{
 	{"lock is ignored", simulator, []patch{{roundFile, "return lock == nil ||", "return true ||"}}},
 	{"any polka releases the lock", simulator, []patch{{roundFile, " && polka.Round > lock.Round", ""}}},
-	{"lock is not restored after a restart", simulator, []patch{{machineFile, "m.restoreLock()", ""}}},
-	{"lock is not stored before the precommit", simulator, []patch{{roundFile, "m.saveState(polka.ValueHash)", ""}}},
+	{"lock is not restored after a restart", simulator, []patch{{roundFile, "r.restoreLock()", ""}}},
+	{"lock is not stored before the precommit", simulator, []patch{{roundFile, "r.guard.saveState(polka.ValueHash)", ""}}},
 	{"two thirds is a quorum", simulator, []patch{{"types/validator.go", "3*power > 2*s.totalPower", "3*power >= 2*s.totalPower"}}},
 	{"certificates need no quorum", simulator, []patch{{"types/scheme.go", "!validators.IsQuorum(power)", "power == 0"}}},
 	{"log is not synced before sending", simulator, []patch{{"internal/node/replica/effects.go", "err = r.Store.Sync()", ""}}},
-	{"position is stored without its certificate", simulator, []patch{{machineFile, "Admission: m.round.admission, ", ""}}},
-	{"block time has no upper bound", simulator, []patch{{roundFile, "payload.Time <= latestTime", "latestTime > 0"}}},
+	{"position is stored without its certificate", simulator, []patch{{signingGuardFile, "Admission: g.round.admission, ", ""}}},
+	{"block time has no upper bound", simulator, []patch{{acceptanceFile, "payload.Time <= latestTime", "latestTime > 0"}}},
 
 	{"fence asks nobody", simulator, []patch{{fenceFile, "return validators.IsQuorum(power)", "return true"}}},
-	{"fence does not ask the next set", simulator, []patch{{fenceFile, " || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight())", ""}}},
-	{"fence counts answers that are ahead", simulator, []patch{{fenceFile, " && answer.Compare(m.GetPosition()) <= 0", " && answer.Height > 0"}}},
-	{"fence accepts an old nonce", simulator, []patch{{fenceFile, " || response.Nonce != m.config.Nonce", ""}}},
+	{"fence does not ask the next set", simulator, []patch{{fenceFile, " || !f.hasAnsweringQuorum(f.view.GetValidatorsOfNextHeight())", ""}}},
+	{"fence counts answers that are ahead", simulator, []patch{{fenceFile, " && answer.Compare(f.getPosition()) <= 0", " && answer.Height > 0"}}},
+	{"fence accepts an old nonce", simulator, []patch{{fenceFile, " || response.Nonce != f.config.Nonce", ""}}},
 	{"fence omits the next round", simulator, []patch{{stateFile, "fence.Round + 1}", "fence.Round}"}}},
 	{"fence omits the next height", simulator, []patch{{stateFile, " || p == Position{fence.Height + 1, 0}", ""}}},
 	{"fence does not forward certificates", simulator, []patch{
-		{fenceFile, "m.sendToAll(&CertificateMessage{Certificate: answer.admission})", ""},
+		{fenceFile, "f.sendToAll(&CertificateMessage{Certificate: answer.admission})", ""},
 	}},
-	{"empty disk counts itself", simulator, []patch{{fenceFile, "isSelf && m.record != nil", "isSelf"}}},
-	{"empty disk answers", simulator, []patch{{
-		fenceFile, "Admission: m.record.Admission})",
-		"Admission: m.record.Admission})\n} else {\nm.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: m.GetPosition()})",
-	}}},
-	{"empty disk votes after the fence", simulator, []patch{{
-		fenceFile, "if m.record != nil {\n\t\tm.enableSigning()", "if m.record == nil {\nm.record = NewVotingState()\nm.saveState(types.Hash{})\n}\n{\nm.enableSigning()",
-	}}},
-	{"empty disk votes one height early", simulator, []patch{{fenceFile, "m.fence.position.Height+1 {", "m.fence.position.Height {"}}},
+	{"empty disk counts itself", simulator, []patch{{fenceFile, "isSelf && f.guard.record != nil", "isSelf"}}},
+	{"empty disk answers", simulator, []patch{{signingGuardFile, "Admission: g.record.Admission})", "Admission: g.record.Admission})\n} else {\ng.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: g.getPosition()})"}}},
+	{"empty disk votes after the fence", simulator, []patch{{signingGuardFile, "if g.record != nil {\n\t\tg.enableSigning()", "if g.record == nil {\ng.record = NewVotingState()\ng.saveState(types.Hash{})\n}\n{\ng.enableSigning()"}}},
+	{"empty disk votes one height early", simulator, []patch{{signingGuardFile, "g.fence.Height+1 {", "g.fence.Height {"}}},
 
-	{"late polka changes the lock", simulator, []patch{{
-		"internal/core/consensus/certificates.go", "m.height.polkas = slices.Insert(m.height.polkas, index, polka)",
-		"m.height.polkas = slices.Insert(m.height.polkas, index, polka)\nif m.height.lock == nil || polka.Round > m.height.lock.Round {\nm.height.lock = &polka\n}",
-	}}},
+	{"late polka changes the lock", simulator, []patch{{certificatesFile, "r.height.polkas = slices.Insert(r.height.polkas, index, polka)", "r.height.polkas = slices.Insert(r.height.polkas, index, polka)\nif r.height.lock == nil || polka.Round > r.height.lock.Round {\nr.height.lock = &polka\n}"}}},
 	{"proposer does not send the admitting certificate", simulator, []patch{
-		{proposerFile, "m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})", ""},
+		{proposerFile, "r.sendToAll(&CertificateMessage{Certificate: *r.round.admission})", ""},
 	}},
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
-	{"action executes after its deadline", "./internal/core/consensus", []patch{{"internal/core/consensus/candidates.go", "return deadline != 0 &&", "return false &&"}}},
+	{"action executes after its deadline", "./internal/core/consensus", []patch{{acceptanceFile, "return deadline != 0 &&", "return false &&"}}},
 	{"overdue batches are not offered", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)", ""}}},
 	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+state.getBlockCost(batch) <= share", " <= 100*share"}}},
 	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "crypto.HashBytes(data) != part.hash", "false"}}},
-	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
+	{"inclusion rule is not applied", simulator, []patch{{acceptanceFile, "return check.OmitsEvidence &&", "return false &&"}}},
 
 	{"votes of a distrusted peer are not compared", simulator, []patch{
-		{machineFile, "m.observeUnverified(peer, message)", "if m.getNow() >= m.distrustedUntil[peer] {\nm.observeUnverified(peer, message)\n}"},
+		{machineFile, "m.observeUnverified(peer, message)", "if m.getNow() >= m.filter.distrustedUntil[peer] {\nm.observeUnverified(peer, message)\n}"},
 	}},
 	{"verified statement gets the set of its height", simulator, []patch{{voteCheckerFile, "if observation.ValidatorsHash.IsZero() {", "if !observation.IsRelayed {"}}},
 	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},

@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// timeoutRule decides when this node signs the timeout of a round.
+type timeoutRule struct {
+	*environment
+	candidates   *candidateSet
+	guard        *signingGuard
+	timer        *roundTimer
+	reachability *reachabilityTracker
+	votes        *voteCollector
+	prober       *prober
+
+	// noQuorumTimeoutCount is the number of rounds of the height in which this node has timed out only because no quorum was left.
+	noQuorumTimeoutCount int
+}
+
+// tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
+// fenced round, after a refused proposal, if the proposer has stopped or abstains, or if no
+// quorum is left.
+func (r *timeoutRule) tryTimeout() bool {
+	if !r.votes.canTimeOut() {
+		return false
+	}
+	if r.getNow() < r.getRoundDeadline() && r.guard.canVote() && !r.hasProposerFailed() {
+		if r.isQuorumLeft() {
+			return false
+		}
+		r.noQuorumTimeoutCount++
+	}
+	r.votes.castVote(types.Statement{Type: types.Timeout, Height: r.view.GetHeight(), Round: r.round.number})
+	return true
+}
+
+// getRoundDeadline returns when this node times out.
+func (r *timeoutRule) getRoundDeadline() time.Duration {
+	round := &r.round
+	proposalDeadline := r.timer.getTimelyDeadline() + r.timer.getProposalTimeout()*(8-timelyEighths)/8 + r.timer.getNetworkDelay() + r.timer.loadDelay/2
+	decisionDeadline := round.proposedAt + r.timer.scaleForRound(r.config.Timing.DecisionTimeout, round.number) + 4*r.timer.roundTrip + r.timer.loadDelay + r.timer.getCheckExtension()
+	switch {
+	case round.proposal == nil:
+		return min(proposalDeadline, r.prober.getProbeDeadline())
+	case (r.isFilteredRound() || r.hasProposerLeft()) && !r.candidates.hasProposedBlock():
+		return proposalDeadline
+	case r.isFilteredRound() && r.votes.hasVoted(types.Prevote) && r.findPolka(round.number) == nil && r.height.commit == nil:
+		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
+		// deadline leaves a timely prevote one retry, and a late one a step.
+		return max(proposalDeadline, round.prevotedAt+r.timer.getNetworkDelay()+r.timer.loadDelay/2) + r.config.Timing.RetryDelay/2
+	default:
+		return decisionDeadline
+	}
+}
+
+func (r *timeoutRule) hasProposerFailed() bool {
+	if r.round.isProposalRefused {
+		return true
+	}
+	if proposal := r.round.proposal; proposal != nil {
+		check := r.candidates.findCandidate(r.round.payloadHash).check
+		// The prevote rule has run first, so a block in hand without a prevote was refused, unless the prevote is delayed.
+		return check != nil && !r.votes.hasVoted(types.Prevote) && !r.round.isPrevoteDelayed
+	}
+	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
+	// would otherwise pass through rounds without end while no proposer is reachable.
+	return r.hasProposerLeft() && !r.view.Validators.IsQuorum(r.view.Validators.GetValidator(r.selfIndex).Power)
+}
+
+// hasProposerLeft reports whether the proposer has stopped, restarted or given up its round. Parts that were in flight
+// still have the time of a proposal.
+func (r *timeoutRule) hasProposerLeft() bool {
+	proposer := r.round.proposer
+	return !r.reachability.isRunning(proposer) || r.round.abstainers.Contains(proposer) || r.votes.getTimedOut().Contains(proposer)
+}
+
+func (r *timeoutRule) handleAbstention(peer transport.PeerID, position Position) {
+	if index, isValidator := r.view.Validators.FindNodeKey(peer); isValidator && position == r.getPosition() {
+		if r.round.abstainers == nil {
+			r.round.abstainers = types.NewBitmap(r.view.Validators.GetCount())
+		}
+		r.round.abstainers.Add(index)
+	}
+}
+
+func (r *timeoutRule) resetTimeoutCount() { r.noQuorumTimeoutCount = 0 }
+
+// isQuorumLeft reports whether the running validators that have neither timed out nor abstained are
+// still a quorum. After maxNoQuorumTimeouts, every validator counts as running, unless abstentions alone leave no quorum:
+// a restart causes those, and a cut link does not.
+func (r *timeoutRule) isQuorumLeft() bool {
+	timedOut := r.votes.getTimedOut()
+	if timedOut == nil && r.round.abstainers == nil {
+		return true
+	}
+	if r.round.abstainers != nil && !r.isQuorumWithout(nil, false) {
+		return false
+	}
+	return r.isQuorumWithout(timedOut, r.noQuorumTimeoutCount >= maxNoQuorumTimeouts)
+}
+
+// isQuorumWithout reports whether a quorum runs apart from excluded and the round's abstainers.
+func (r *timeoutRule) isQuorumWithout(excluded types.Bitmap, countsUnlinked bool) bool {
+	var power types.Power
+	for index := range r.view.Validators.GetCount() {
+		if !excluded.Contains(index) && !r.round.abstainers.Contains(index) && (countsUnlinked || r.reachability.isRunning(index)) {
+			power += r.view.Validators.GetValidator(index).Power
+		}
+	}
+	return r.view.Validators.IsQuorum(power)
+}
