@@ -38,7 +38,7 @@ type Confirmation struct {
 	IsBlockStored bool
 }
 
-// Config holds a machine's dependencies. All of them are read-only oracles, except Signer.
+// Config holds a machine's dependencies. The functions read memory, and never block.
 type Config struct {
 	Self   transport.PeerID
 	Scheme types.Scheme
@@ -52,10 +52,9 @@ type Config struct {
 	// Record, the machine creates one once every other validator has said that it has committed nothing.
 	IsKeyDerived bool
 	// Nonce is random and different at every start.
-	Nonce            types.Hash
-	Clock            Clock
-	IsConnected      func(transport.PeerID) bool
-	FindConfirmation func(types.Height) (Confirmation, bool)
+	Nonce       types.Hash
+	Clock       Clock
+	IsConnected func(transport.PeerID) bool
 	// GetProvenHeight returns the highest height that a verified commit certificate or epoch proof shows to be committed, or 0.
 	GetProvenHeight func() types.Height
 	// GetLatestValidators returns the set of the last epoch that this node has verified.

@@ -48,32 +48,30 @@ type confirmCollector struct {
 	budgets     map[transport.PeerID]ratelimit.Bucket
 }
 
-// openCollection returns the collection of a committed height, or nil if this node does not store it.
-func (c *confirmCollector) openCollection(height types.Height) *confirmCollection {
-	collections := c.collections
-	if collections[height] != nil || height >= c.view.GetHeight() {
-		return collections[height]
+// openCollection returns the collection of confirmation's height.
+func (c *confirmCollector) openCollection(confirmation Confirmation) *confirmCollection {
+	height := confirmation.Statement.Height
+	if collection := c.collections[height]; collection != nil {
+		// Backfill may have linked the block since the collection was opened.
+		collection.IsBlockStored = confirmation.IsBlockStored
+		return collection
 	}
-	confirmation, isFound := c.config.FindConfirmation(height)
-	if !isFound {
-		return nil
+	if len(c.collections) >= maxConfirmCollections {
+		delete(c.collections, slices.Min(slices.Collect(maps.Keys(c.collections))))
 	}
-	if len(collections) >= maxConfirmCollections {
-		delete(collections, slices.Min(slices.Collect(maps.Keys(collections))))
-	}
-	collections[height] = &confirmCollection{Confirmation: confirmation, votes: c.tallyFactory.newTally(confirmation.Validators), publisherRank: -1}
-	return collections[height]
+	c.collections[height] = &confirmCollection{Confirmation: confirmation, votes: c.tallyFactory.newTally(confirmation.Validators), publisherRank: -1}
+	return c.collections[height]
 }
 
 // confirmParent implements rule 5. It follows the SaveState that synced the parent and its certificate.
-func (c *confirmCollector) confirmParent() {
+func (c *confirmCollector) confirmParent(parent *Confirmation) {
 	height := c.view.GetHeight() - 1
 	maps.DeleteFunc(c.budgets, func(_ transport.PeerID, budget ratelimit.Bucket) bool { return budget.GetRefillTime(c.getNow()) == 0 })
 	delete(c.collections, height-recentConfirmHeights)
-	collection := c.openCollection(height)
-	if collection == nil {
+	if parent == nil {
 		return
 	}
+	collection := c.openCollection(*parent)
 	collectors := c.view.GetParentConfirmCollectors(c.config.Timing.CollectorCount)
 	collection.publisherRank = slices.Index(collectors, c.selfIndex)
 	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet.
@@ -163,10 +161,18 @@ func (c *confirmCollector) getParticipation() *types.Aggregate {
 }
 
 func (c *confirmCollector) requestConfirm(height types.Height) {
-	collection := c.openCollection(height)
-	if collection == nil || c.getNow() < collection.nextRequestAt {
-		return
+	switch collection := c.collections[height]; {
+	case height >= c.view.GetHeight() || (collection != nil && c.getNow() < collection.nextRequestAt):
+	case collection == nil || (collection.Certificate == nil && !collection.IsBlockStored):
+		c.emitEffect(ReadConfirmation{Requester: c.config.Self, Height: height})
+	default:
+		c.collectAgain(collection)
 	}
+}
+
+// collectAgain reports the certificate of collection, or else asks for it.
+func (c *confirmCollector) collectAgain(collection *confirmCollection) {
+	height := collection.Statement.Height
 	if collection.Certificate != nil {
 		c.emitEffect(Confirmed{Height: height, Certificate: *collection.Certificate})
 		return
@@ -177,11 +183,6 @@ func (c *confirmCollector) requestConfirm(height types.Height) {
 			_, isMember := collection.Validators.FindNodeKey(peer)
 			return isMember
 		})...)
-	}
-	if !collection.IsBlockStored {
-		// Backfill may have linked the block since the collection was opened.
-		confirmation, _ := c.config.FindConfirmation(height)
-		collection.IsBlockStored = confirmation.IsBlockStored
 	}
 	collection.requestCount++
 	collection.nextRequestAt = c.getNow() + min(minConfirmRequestGap*time.Duration(collection.requestCount), maxRetryDelay)
@@ -202,11 +203,11 @@ func (c *confirmCollector) handleConfirmRequest(peer transport.PeerID, height ty
 		return
 	}
 	c.budgets[peer] = budget
-	confirmation, isFound := c.config.FindConfirmation(height)
-	if !isFound {
-		c.emitEffect(SendArchivedConfirm{Peer: peer, Height: height})
-		return
-	}
+	c.emitEffect(ReadConfirmation{Requester: peer, Height: height})
+}
+
+// answerRequest sends peer the certificate of confirmation, or else this node's confirm.
+func (c *confirmCollector) answerRequest(peer transport.PeerID, confirmation Confirmation) {
 	if confirmation.Certificate != nil {
 		c.sendToPeer(peer, &CertificateMessage{Certificate: types.SignedStatement{Statement: confirmation.Statement, Aggregate: *confirmation.Certificate}})
 	} else if vote, isSigned := c.signConfirm(confirmation); isSigned {

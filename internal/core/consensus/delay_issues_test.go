@@ -37,7 +37,7 @@ func TestOneSlowDecisionOfAnEmptyBlockLengthensNoTimer(t *testing.T) {
 		}
 		commit := chaintest.SignStatement(h.view, block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
 		h.view = chaintest.CommitBlock(state, block).NextView
-		h.machine.EnterHeight(h.view, &commit)
+		h.machine.EnterHeight(h.view, &commit, nil)
 		h.machine.TakeEffects()
 	}
 	knownissue.ExpectFailure(t, "faulty-validator-delays-blocks", h.checkTimeoutDelay())

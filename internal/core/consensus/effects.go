@@ -68,10 +68,12 @@ type Confirmed struct {
 	Certificate types.Aggregate
 }
 
-// SendArchivedConfirm asks to send Peer the confirm certificate of Height, which is not in the log, if the archive has it.
-type SendArchivedConfirm struct {
-	Peer   transport.PeerID
-	Height types.Height
+// ReadConfirmation asks to read the Confirmation of a committed height, for HandleConfirmation. If only the archive
+// has that height, the caller itself sends Requester the certificate.
+type ReadConfirmation struct {
+	// Requester is a peer, or this node.
+	Requester transport.PeerID
+	Height    types.Height
 }
 
 // Observe passes a signed statement to the evidence layer.
@@ -99,16 +101,16 @@ type Alarm struct {
 	IsFatal bool
 }
 
-func (Send) isEffect()                {}
-func (SaveState) isEffect()           {}
-func (EnterRound) isEffect()          {}
-func (BuildBlock) isEffect()          {}
-func (LoadBlock) isEffect()           {}
-func (LoadLockedBlock) isEffect()     {}
-func (Commit) isEffect()              {}
-func (Confirmed) isEffect()           {}
-func (SendArchivedConfirm) isEffect() {}
-func (Observe) isEffect()             {}
-func (ReportPeerTip) isEffect()       {}
-func (Alarm) isEffect()               {}
-func (RunInBackground) isEffect()     {}
+func (Send) isEffect()             {}
+func (SaveState) isEffect()        {}
+func (EnterRound) isEffect()       {}
+func (BuildBlock) isEffect()       {}
+func (LoadBlock) isEffect()        {}
+func (LoadLockedBlock) isEffect()  {}
+func (Commit) isEffect()           {}
+func (Confirmed) isEffect()        {}
+func (ReadConfirmation) isEffect() {}
+func (Observe) isEffect()          {}
+func (ReportPeerTip) isEffect()    {}
+func (Alarm) isEffect()            {}
+func (RunInBackground) isEffect()  {}

@@ -23,7 +23,7 @@ func (h *harness) commitBlocks(fetchTime time.Duration, isSuitable func() bool) 
 		h.now += fetchTime
 		h.deliver(int(h.getOthers()[0]), &consensus.BlockResponse{Manifest: block.GetManifest()})
 		h.view = chaintest.CommitBlock(state, block).NextView
-		h.machine.EnterHeight(h.view, &commit)
+		h.machine.EnterHeight(h.view, &commit, nil)
 		effects = h.machine.TakeEffects()
 	}
 	return effects

@@ -59,11 +59,23 @@ func NewMachine(config Config) *Machine {
 	m.lag = &lagRecovery{environment: shared, timer: m.timer, deferredCounts: map[transport.PeerID]int{}, lagCheckAt: never}
 	m.presence = &presenceTracker{environment: shared, guard: m.guard, lag: m.lag}
 	m.votes = &voteCollector{environment: shared, tallyFactory: tallies, guard: m.guard, timer: m.timer, lag: m.lag}
-	m.rules = &roundRules{environment: shared, filter: m.filter, candidates: m.candidates, guard: m.guard, timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, onRound: m.startRound}
+	m.rules = &roundRules{
+		environment: shared, filter: m.filter, candidates: m.candidates, guard: m.guard,
+		timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, onRound: m.startRound,
+	}
 	m.prober = &prober{environment: shared, guard: m.guard, timer: m.timer, votes: m.votes}
-	m.timeouts = &timeoutRule{environment: shared, candidates: m.candidates, guard: m.guard, timer: m.timer, reachability: m.reachability, votes: m.votes, prober: m.prober}
-	m.complaints = &complaintCollector{environment: shared, filter: m.filter, tallyFactory: tallies, candidates: m.candidates, guard: m.guard, timer: m.timer, lag: m.lag, votes: m.votes}
-	m.proposer = &proposerRole{environment: shared, candidates: m.candidates, guard: m.guard, timer: m.timer, lag: m.lag, presence: m.presence, rules: m.rules}
+	m.timeouts = &timeoutRule{
+		environment: shared, candidates: m.candidates, guard: m.guard,
+		timer: m.timer, reachability: m.reachability, votes: m.votes, prober: m.prober,
+	}
+	m.complaints = &complaintCollector{
+		environment: shared, filter: m.filter, tallyFactory: tallies, candidates: m.candidates, guard: m.guard,
+		timer: m.timer, lag: m.lag, votes: m.votes,
+	}
+	m.proposer = &proposerRole{
+		environment: shared, candidates: m.candidates, guard: m.guard,
+		timer: m.timer, lag: m.lag, presence: m.presence, rules: m.rules,
+	}
 	m.confirms = &confirmCollector{
 		environment: shared, filter: m.filter, tallyFactory: tallies, guard: m.guard, lag: m.lag, proposer: m.proposer,
 		collections: map[types.Height]*confirmCollection{}, budgets: map[transport.PeerID]ratelimit.Bucket{},
@@ -84,8 +96,8 @@ func (m *Machine) TakeEffects() []Effect {
 }
 
 // EnterHeight starts deciding view's height. The parent block and parentCommit, which is nil at height
-// 1, must have been appended to the log; the first effect syncs them.
-func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement) {
+// 1, must have been appended to the log; the first effect syncs them. parentConfirmation is nil if the log lacks the parent.
+func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement, parentConfirmation *Confirmation) {
 	parent := m.view
 	// Catch-up commits a block without passing its certificate to the machine.
 	if parent != nil && parentCommit != nil && parentCommit.Height == parent.GetHeight() {
@@ -109,7 +121,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	m.reachability.recordSightings()
 	m.guard.recreateRecordIfDue()
 	m.rules.enterFirstRound()
-	m.confirms.confirmParent()
+	m.confirms.confirmParent(parentConfirmation)
 	m.presence.announcePresence()
 	m.applyRules()
 }
@@ -298,6 +310,15 @@ func (m *Machine) GetParticipation() *types.Aggregate { return m.confirms.getPar
 // it until a Confirmed effect arrives; the first request goes to a few validators, later ones to all
 // of that height, which can sign, and to the current ones, which may hold the certificate.
 func (m *Machine) RequestConfirm(height types.Height) { m.confirms.requestConfirm(height) }
+
+// HandleConfirmation answers a ReadConfirmation effect.
+func (m *Machine) HandleConfirmation(requester transport.PeerID, confirmation Confirmation) {
+	if requester == m.config.Self {
+		m.confirms.collectAgain(m.confirms.openCollection(confirmation))
+	} else {
+		m.confirms.answerRequest(requester, confirmation)
+	}
+}
 
 // IsRecovered reports whether this node is known to have caught up with what it may have signed before its start.
 func (m *Machine) IsRecovered() bool { return m.guard.isRecovered() }

@@ -78,8 +78,7 @@ func newHarnessWithRecord(t testing.TB, options chaintest.Options, record *conse
 	h.machine = consensus.NewMachine(consensus.Config{
 		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.getPeer(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
-		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
-		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
+		GetRoundTrip: func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
 		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
 		GetProvenHeight:     func() types.Height { return h.provenHeight },
 		RequiresEvidence:    func(*schedule.View) bool { return h.hasOverdueEvidence },
@@ -90,7 +89,7 @@ func newHarnessWithRecord(t testing.TB, options chaintest.Options, record *conse
 
 // startMachine enters height 1, where every peer answers that it is too.
 func (h *harness) startMachine() {
-	h.machine.EnterHeight(h.view, nil)
+	h.machine.EnterHeight(h.view, nil, nil)
 	for _, key := range h.getOthers() {
 		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.PositionResponse{Position: consensus.Position{Height: 1}})
 	}
@@ -332,6 +331,6 @@ func (h *harness) newNextView() *schedule.View {
 // enterView returns the effects of entering next after the block of commit.
 func (h *harness) enterView(next *schedule.View, commit types.Statement) []consensus.Effect {
 	h.view = next
-	h.machine.EnterHeight(next, &types.SignedStatement{Statement: commit})
+	h.machine.EnterHeight(next, &types.SignedStatement{Statement: commit}, nil)
 	return h.machine.TakeEffects()
 }

@@ -21,7 +21,7 @@ func TestOwnKeyIsNoticedInCertificatesOfProposalsAndCatchUp(t *testing.T) {
 		"commit of catch-up": func(h *harness, _ *types.Block, commit types.SignedStatement) {
 			view := &schedule.View{ChainID: h.view.ChainID, Protocol: h.view.Protocol, Context: h.view.Context, Parameters: h.view.Parameters, Validators: h.view.Validators}
 			view.Context.Height, view.Context.ParentTime, commit.Type = 2, view.Context.ParentTime+1, types.Precommit
-			h.machine.EnterHeight(view, &commit)
+			h.machine.EnterHeight(view, &commit, nil)
 			h.deliver(0, &consensus.StatusMessage{})
 		},
 	} {

@@ -28,7 +28,7 @@ func newHarnessAtHeight(t *testing.T, isSuitable func(*harness) bool) (h *harnes
 		result := chaintest.CommitBatches(state)
 		commit := chaintest.SignStatement(h.view, result.Block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
 		h.view = result.NextView
-		h.machine.EnterHeight(h.view, &commit)
+		h.machine.EnterHeight(h.view, &commit, nil)
 		effects = h.machine.TakeEffects()
 	}
 	return h, effects

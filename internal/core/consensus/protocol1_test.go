@@ -13,7 +13,7 @@ func TestStateSyncInProtocol1LeavesTheSignerRecordUnchanged(t *testing.T) {
 	enterHeight := func(height types.Height, protocol types.ProtocolVersion) (record *consensus.VotingState) {
 		view := &schedule.View{ChainID: h.view.ChainID, Protocol: protocol, Context: h.view.Context, Parameters: h.view.Parameters, Validators: h.view.Validators}
 		view.Context.Height, view.Context.ParentTime = height, view.Context.ParentTime+types.Time(height)
-		h.machine.EnterHeight(view, &types.SignedStatement{})
+		h.machine.EnterHeight(view, &types.SignedStatement{}, nil)
 		for _, effect := range h.machine.TakeEffects() {
 			if save, isSave := effect.(consensus.SaveState); isSave && save.State != nil {
 				record = save.State

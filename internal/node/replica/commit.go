@@ -25,7 +25,7 @@ func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	if r.config.Hooks.OnView != nil {
 		r.config.Hooks.OnView(r.view)
 	}
-	r.machine.EnterHeight(r.view, parentCommit)
+	r.machine.EnterHeight(r.view, parentCommit, r.findConfirmation(r.view.GetHeight()-1))
 	r.runEffects()
 	r.Syncer.HandleCommit()
 	for _, done := range waiters {

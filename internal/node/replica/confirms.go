@@ -29,18 +29,26 @@ func (r *Replica) rememberCommit(result *chain.Result) {
 	}}
 }
 
-// findConfirmation is the machine's view of the committed chain.
-func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation, bool) {
+func (r *Replica) readConfirmation(request consensus.ReadConfirmation) {
+	if confirmation := r.findConfirmation(request.Height); confirmation != nil {
+		r.machine.HandleConfirmation(request.Requester, *confirmation)
+	} else if request.Requester != r.config.NodeKey.GetPublicKey() {
+		r.sendArchivedConfirm(request)
+	}
+}
+
+// findConfirmation returns nil if the log lacks height.
+func (r *Replica) findConfirmation(height types.Height) *consensus.Confirmation {
 	if recent := r.recent[height]; recent != nil {
-		return recent.Confirmation, true
+		return &recent.Confirmation
 	}
 	commit, err := r.Store.ReadCommit(height)
 	if err != nil {
-		return consensus.Confirmation{}, false
+		return nil
 	}
 	validators, err := r.LightClient.GetContextValidators(&commit.Header.Context)
 	if err != nil {
-		return consensus.Confirmation{}, false
+		return nil
 	}
 	confirmation := consensus.Confirmation{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Validators: validators}
 	// Release 0.2.0 backfilled blocks without checking their times, so the confirm of one can contradict an earlier vote.
@@ -48,11 +56,11 @@ func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation,
 		// A backfilled block may not be synced yet.
 		confirmation.IsBlockStored = r.Store.GetRanges().Contains(height) && r.isOnOwnBranch(height) && r.Store.Sync() == nil
 	}
-	return confirmation, true
+	return &confirmation
 }
 
 // sendArchivedConfirm answers a peer's request for the confirm certificate of a pruned height.
-func (r *Replica) sendArchivedConfirm(request consensus.SendArchivedConfirm) {
+func (r *Replica) sendArchivedConfirm(request consensus.ReadConfirmation) {
 	if request.Height > r.Store.GetPrunedHeight() || r.archiveReadCount >= maxArchiveReads {
 		return
 	}
@@ -68,7 +76,7 @@ func (r *Replica) sendArchivedConfirm(request consensus.SendArchivedConfirm) {
 		}
 	}, func() {
 		if r.archiveReadCount--; message != nil && !r.isHalted() {
-			r.runEffect(consensus.Send{Peers: []transport.PeerID{request.Peer}, Message: message})
+			r.runEffect(consensus.Send{Peers: []transport.PeerID{request.Requester}, Message: message})
 		}
 	})
 }

@@ -33,9 +33,11 @@ func (r *Replica) runStep(event func()) {
 // runEffects is the one function that sends consensus messages. It enforces "sync, then send": each
 // effect completes before the next starts, and nothing follows a failed write.
 func (r *Replica) runEffects() {
-	for _, effect := range r.machine.TakeEffects() {
-		if !r.isHalted() {
-			r.runEffect(effect)
+	for effects := r.machine.TakeEffects(); len(effects) > 0; effects = r.machine.TakeEffects() {
+		for _, effect := range effects {
+			if !r.isHalted() {
+				r.runEffect(effect)
+			}
 		}
 	}
 }
@@ -63,8 +65,8 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.recordDecision(effect)
 	case consensus.Confirmed:
 		r.recordConfirm(effect.Height, effect.Certificate)
-	case consensus.SendArchivedConfirm:
-		r.sendArchivedConfirm(effect)
+	case consensus.ReadConfirmation:
+		r.readConfirmation(effect)
 	case consensus.Observe:
 		r.observeStatement(effect)
 	case consensus.ReportPeerTip:

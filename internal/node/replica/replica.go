@@ -132,7 +132,7 @@ func (r *Replica) buildComponents() error {
 	}
 	machineConfig := consensus.Config{
 		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, IsKeyDerived: isKeyDerived, Nonce: r.deriveSecret("fence"),
-		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
+		Clock: r.loop, IsConnected: r.config.Network.IsConnected, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
 		GetLatestValidators: func() *types.ValidatorSet { return r.LightClient.GetCheckpoint().Validators },
