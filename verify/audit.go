@@ -14,7 +14,7 @@ import (
 // that the work is linear. One suffices to detect a fork; more find stronger evidence among three or more branches.
 const maxComparedCertificates = 8
 
-// disputedStatus replaces "settled" in AuditReport.StatusCounts for an outcome whose proof has a certificate of a fork.
+// disputedStatus replaces the status of an outcome from AuditReport.DisputedHeight on in AuditReport.StatusCounts.
 const disputedStatus = "disputed"
 
 // Audit checks many proof files and compares them with each other. It keeps each distinct certificate and
@@ -43,22 +43,24 @@ type auditedCertificate struct {
 	verifiedStatement
 	firstFileIndex int
 	fileIndexes    []int
-	// isConflicting is set by BuildReport.
-	isConflicting bool
 }
 
 // AuditReport is the result of an Audit. Files are in the order of NewAudit's fileNames.
 type AuditReport struct {
 	FileCount     int            `json:"file_count"`
 	VerdictCounts map[Result]int `json:"verdict_counts"`
-	// StatusCounts counts the outcomes of the valid receipts, without Copies. A settled one that is part of a fork counts as "disputed".
-	StatusCounts map[string]int `json:"status_counts"`
-	// SettledAmounts sums the settled transfers among those outcomes, as decimal strings of minor units.
+	// StatusCounts counts the outcomes of the valid receipts, without Copies. One from DisputedHeight on counts as "disputed",
+	// and by its own status in DisputedCounts.
+	StatusCounts   map[string]int `json:"status_counts"`
+	DisputedCounts map[string]int `json:"disputed_counts"`
+	// SettledAmounts sums the transfers that StatusCounts has as settled, as decimal strings of minor units.
 	SettledAmounts map[types.Asset]string `json:"settled_amounts"`
 	Copies         []CopiedFile           `json:"copies"`
 	// Failures are the files that prove nothing.
 	Failures []FailedFile `json:"failures"`
-	// Forks are in ascending order of height. Fork is the first.
+	// DisputedHeight is the lowest height whose block or results the files prove to have forked, or 0. Nothing is final from there on.
+	DisputedHeight types.Height `json:"disputed_height,omitempty"`
+	// Forks are the conflicts that prove it, in ascending order of height. Two branches can conflict at many. Fork is the first.
 	Forks          []Fork                 `json:"forks"`
 	Fork           *Fork                  `json:"fork,omitempty"`
 	DoublePayments []AuditedDoublePayment `json:"double_payments"`
@@ -87,6 +89,7 @@ type Fork struct {
 	Evidence         Verdict   `json:"evidence"`
 	// hasEvidenceFile says that one of Files is an evidence file, which CheckProofs does not accept in a pair.
 	hasEvidenceFile bool
+	disputedHeight  types.Height
 }
 
 // AuditedDoublePayment is a double payment with the further proof for its first and last payments.
@@ -117,26 +120,24 @@ func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
 	if len(checked.evidenceCertificates) > 0 {
 		a.evidenceFiles[fileIndex] = checked
 	}
-	var certificates []*auditedCertificate
 	if checked.branch != nil {
-		certificates = a.addBranch(fileIndex, checked.branch)
+		a.addBranch(fileIndex, checked.branch)
 	}
 	if verdict.Outcome != nil {
 		a.outcomes[fileIndex] = newProvenOutcome(checked.proofFile, fileName)
-		a.outcomes[fileIndex].certificates = certificates
 	}
 	return verdict
 }
 
-func (a *Audit) addBranch(fileIndex int, branch *Branch) (added []*auditedCertificate) {
+// addBranch requires the mutex.
+func (a *Audit) addBranch(fileIndex int, branch *Branch) {
 	for _, certificate := range slices.Concat(branch.cutoffs, branch.finals) {
-		added = append(added, a.addCertificate(fileIndex, certificate))
+		a.addCertificate(fileIndex, certificate)
 	}
-	return added
 }
 
 // addCertificate copies what it keeps, so that the decoded file is freed. It requires the mutex.
-func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) *auditedCertificate {
+func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) {
 	key := certificateKey{certificate.Statement, certificate.validators.hash}
 	if a.validatorSets[key.validatorsHash] == nil {
 		a.validatorSets[key.validatorsHash] = certificate.validators
@@ -150,7 +151,6 @@ func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) *a
 		known.firstFileIndex, known.verifiedStatement = fileIndex, *certificate
 		known.validators, known.context = a.validatorSets[key.validatorsHash], new(*certificate.context)
 	}
-	return known
 }
 
 // BuildReport compares the files that have been checked.
@@ -175,10 +175,11 @@ func (a *Audit) BuildReport() *AuditReport {
 	slices.SortStableFunc(report.Forks, func(left, right Fork) int { return cmp.Compare(left.Height, right.Height) })
 	if len(report.Forks) > 0 {
 		report.Fork = &report.Forks[0]
+		report.DisputedHeight = slices.MinFunc(report.Forks, func(left, right Fork) int { return cmp.Compare(left.disputedHeight, right.disputedHeight) }).disputedHeight
 	}
 	var outcomes []*provenOutcome
 	outcomes, report.Copies = removeCopies(a.outcomes)
-	report.StatusCounts, report.SettledAmounts = sumOutcomes(outcomes)
+	report.sumOutcomes(outcomes)
 	for _, doublePayment := range findDoublePayments(a.anchor, outcomes) {
 		payments := doublePayment.Payments
 		report.DoublePayments = append(report.DoublePayments,
@@ -209,25 +210,25 @@ func removeCopies(outcomes []*provenOutcome) (originals []*provenOutcome, copies
 	return originals, copies
 }
 
-func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settledAmounts map[types.Asset]string) {
-	statusCounts, settledAmounts = map[string]int{}, map[types.Asset]string{}
+func (r *AuditReport) sumOutcomes(outcomes []*provenOutcome) {
+	r.StatusCounts, r.DisputedCounts, r.SettledAmounts = map[string]int{}, map[string]int{}, map[types.Asset]string{}
 	sums := map[types.Asset]*big.Int{}
 	for _, proven := range outcomes {
 		outcome := &proven.outcome
-		if outcome.GetReportedStatus() == types.StatusSettled && slices.ContainsFunc(proven.certificates, func(c *auditedCertificate) bool { return c.isConflicting }) {
-			statusCounts[disputedStatus]++
+		if r.DisputedHeight > 0 && proven.position.Height >= r.DisputedHeight {
+			r.StatusCounts[disputedStatus]++
+			r.DisputedCounts[outcome.GetReportedStatus().String()]++
 			continue
 		}
-		statusCounts[outcome.GetReportedStatus().String()]++
+		r.StatusCounts[outcome.GetReportedStatus().String()]++
 		if outcome.Status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
 			sum := new(big.Int).SetUint64(uint64(outcome.Transfer.Amount))
 			sums[outcome.Transfer.Asset] = sum.Add(sum, cmp.Or(sums[outcome.Transfer.Asset], new(big.Int)))
 		}
 	}
 	for asset, sum := range sums {
-		settledAmounts[asset] = sum.String()
+		r.SettledAmounts[asset] = sum.String()
 	}
-	return statusCounts, settledAmounts
 }
 
 // findForks compares the certificates of each height with each other and with those of the next proven height, and
@@ -237,7 +238,6 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 func (a *Audit) findForks(sortedCertificates []*auditedCertificate) []Fork {
 	certificatesByHeight := map[types.Height][]*auditedCertificate{}
 	for _, certificate := range sortedCertificates {
-		certificate.isConflicting = false
 		certificatesByHeight[certificate.Height] = append(certificatesByHeight[certificate.Height], certificate)
 	}
 	forks := []Fork{}
@@ -314,7 +314,8 @@ func (a *Audit) findEvidenceFork(fileIndex int, certificates []*auditedCertifica
 	fork, verdict, name := search.finishFork(), evidence.verdict, a.fileNames[fileIndex]
 	if verdict.IsFork {
 		verdict.Culprits = append([]Culprit{}, verdict.Culprits...)
-		fork = cmp.Or(fork, &Fork{ConflictingFiles: []string{name}})
+		fork = cmp.Or(fork, &Fork{ConflictingFiles: []string{name}, disputedHeight: verdict.Height})
+		fork.disputedHeight = min(fork.disputedHeight, getDisputedHeight(verdict.Statements[0].Statement, verdict.Statements[1].Statement))
 		fork.Height, fork.Files, fork.Evidence = verdict.Height, [2]string{name, name}, verdict
 	}
 	if fork != nil {
@@ -325,10 +326,11 @@ func (a *Audit) findEvidenceFork(fileIndex int, certificates []*auditedCertifica
 
 // forkSearch collects the conflicts of one Fork.
 type forkSearch struct {
-	audit         *Audit
-	fork          *Fork
-	best          judgment
-	isConflicting map[*auditedCertificate]bool
+	audit          *Audit
+	fork           *Fork
+	best           judgment
+	disputedHeight types.Height
+	isConflicting  map[*auditedCertificate]bool
 }
 
 func (s *forkSearch) considerPair(lower, higher *auditedCertificate) {
@@ -337,12 +339,21 @@ func (s *forkSearch) considerPair(lower, higher *auditedCertificate) {
 		return
 	}
 	s.isConflicting[lower], s.isConflicting[higher] = true, true
+	s.disputedHeight = min(cmp.Or(s.disputedHeight, lower.Height), getDisputedHeight(lower.Statement, higher.Statement))
 	if names := s.audit.fileNames; s.fork == nil || compareStrength(pair, s.best, types.MaxExactInteger) > 0 {
 		s.best, s.fork = pair, &Fork{Height: lower.Height, Files: [2]string{names[lower.firstFileIndex], names[higher.firstFileIndex]}}
 	}
 }
 
-// finishFork marks the conflicting certificates, and returns nil if there is none.
+// getDisputedHeight returns the lowest height that two conflicting certificates dispute. A context holds the hash and the results of its parent.
+func getDisputedHeight(first, second types.Statement) types.Height {
+	if first.Height == second.Height && first.ContextHash != second.ContextHash {
+		return max(first.Height-1, 1)
+	}
+	return min(first.Height, second.Height)
+}
+
+// finishFork returns nil if no pair conflicts.
 func (s *forkSearch) finishFork() *Fork {
 	fork := s.fork
 	if fork == nil {
@@ -350,13 +361,13 @@ func (s *forkSearch) finishFork() *Fork {
 	}
 	var fileIndexes []int
 	for certificate := range s.isConflicting {
-		fileIndexes, certificate.isConflicting = append(fileIndexes, certificate.fileIndexes...), true
+		fileIndexes = append(fileIndexes, certificate.fileIndexes...)
 	}
 	slices.Sort(fileIndexes)
 	for _, fileIndex := range slices.Compact(fileIndexes) {
 		fork.ConflictingFiles = append(fork.ConflictingFiles, s.audit.fileNames[fileIndex])
 	}
-	fork.Evidence = s.best.newVerdict(s.audit.anchor)
+	fork.Evidence, fork.disputedHeight = s.best.newVerdict(s.audit.anchor), s.disputedHeight
 	if fork.Evidence.Culprits == nil {
 		fork.Evidence.Culprits = []Culprit{}
 	}

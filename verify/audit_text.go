@@ -25,6 +25,9 @@ func (r *AuditReport) WriteText(writer io.Writer) error {
 	for _, status := range slices.Sorted(maps.Keys(r.StatusCounts)) {
 		fmt.Fprintf(&text, "Status %s: %d\n", status, r.StatusCounts[status])
 	}
+	for _, status := range slices.Sorted(maps.Keys(r.DisputedCounts)) {
+		fmt.Fprintf(&text, "Disputed, %s on its branch: %d\n", status, r.DisputedCounts[status])
+	}
 	writeEntries(&text, r.Failures, "files prove nothing", func(failure FailedFile) string {
 		return fmt.Sprintf("%q is %s: %q", failure.File, failure.Verdict, failure.Reason)
 	})
@@ -35,15 +38,18 @@ func (r *AuditReport) WriteText(writer io.Writer) error {
 		amount, _ := new(big.Rat).SetString(fmt.Sprintf("%se-%d", r.SettledAmounts[asset], asset.GetDecimals()))
 		fmt.Fprintf(&text, "Settled: %s %s\n", amount.FloatString(int(asset.GetDecimals())), asset.GetCode())
 	}
-	writeEntries(&text, r.Forks, "forks", func(fork Fork) string {
+	if r.DisputedHeight > 0 {
+		fmt.Fprintf(&text, "FORK: the chain forked at or below height %d; nothing from that height on is final, or counted as settled\n", r.DisputedHeight)
+	}
+	writeEntries(&text, r.Forks, "conflicts", func(fork Fork) string {
 		if fork.Files[0] == fork.Files[1] {
-			return fmt.Sprintf("FORK: %q proves a conflict at height %d (%s, %d validators named)", fork.Files[0], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits))
+			return fmt.Sprintf("  %q proves a conflict at height %d (%s, %d validators named)", fork.Files[0], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits))
 		}
 		advice := "verify the two together for the evidence, after exporting any that is in a receipt set"
 		if fork.hasEvidenceFile {
 			advice = "--json lists the two certificates"
 		}
-		return fmt.Sprintf("FORK: %q and %q conflict at height %d (%s, %d validators named); %s",
+		return fmt.Sprintf("  %q and %q conflict at height %d (%s, %d validators named); %s",
 			fork.Files[0], fork.Files[1], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits), advice)
 	})
 	writeEntries(&text, r.DoublePayments, "double payments", describeDoublePayment)

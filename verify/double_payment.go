@@ -64,8 +64,6 @@ type provenOutcome struct {
 	outcome  types.Outcome
 	position branchPosition
 	fileName string
-	// certificates are those that prove the outcome. Only an Audit sets them.
-	certificates []*auditedCertificate
 }
 
 // branchPosition identifies an outcome among the branches of a fork.

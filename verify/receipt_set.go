@@ -201,12 +201,12 @@ func (a *Audit) CheckReceiptSet(fileIndex int, data []byte) Verdict {
 	a.verdictCounts[Valid]++
 	for _, epoch := range set.epochs {
 		for _, block := range epoch.blocks {
-			certificates := a.addBranch(fileIndex, branches[0])
+			a.addBranch(fileIndex, branches[0])
 			branches = branches[1:]
 			position := branchPosition{confirmedContextHash: block.confirmation.NextContext.GetHash()}
 			for offset, index := range block.indexes {
 				position.Position = types.Position{Height: block.confirmation.GetHeight(), Index: uint32(index)}
-				a.outcomes = append(a.outcomes, &provenOutcome{outcome: block.outcomes[offset], position: position, fileName: a.fileNames[fileIndex], certificates: certificates})
+				a.outcomes = append(a.outcomes, &provenOutcome{outcome: block.outcomes[offset], position: position, fileName: a.fileNames[fileIndex]})
 			}
 		}
 	}

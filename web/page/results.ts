@@ -3,6 +3,7 @@ import type { AuditReport, Fork, Verdict } from "../verifier/index.js";
 import { escapeInvisible } from "../verifier/json.js";
 import { findFurtherProof } from "../verifier/payments.js";
 import {
+  describeDispute,
   describeDoublePayment,
   describeFurtherProof,
   describeMovement,
@@ -14,8 +15,6 @@ import type { FileResult, SessionState } from "./messages.js";
 import { createCard, createElement, renderBanner, renderFacts, renderVerdict, selectTone, type Tone } from "./render.js";
 
 const TONES_BY_SEVERITY: readonly Tone[] = ["bad", "warning", "neutral", "good"];
-
-const DISPUTED_SUMMARY: Row = ["Disputed", "A quorum signed this, but another certificate contradicts it, so it is not final."];
 
 function formatCount(count: number, noun: string, plural = `${noun}s`): string {
   return `${count} ${count === 1 ? noun : plural}`;
@@ -44,7 +43,7 @@ function countTotals(files: readonly FileResult[], report: AuditReport) {
 function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLElement {
   const { valid, unsettled, evidence, unproven } = countTotals(files, report);
   const conflicts = listCounts(
-    [report.forks.length, "fork"],
+    [report.fork ? 1 : 0, "fork"],
     [report.double_payments.length, "double payment"],
     [evidence, "evidence file"],
   );
@@ -54,7 +53,9 @@ function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLE
     [report.copies.length, "copy counts once", "copies count once"],
   );
   if (conflicts.length > 0) {
-    const explanation = "A file that is valid by itself is not final if another file conflicts with it.";
+    const explanation = report.disputed_height
+      ? describeDispute(report.disputed_height)
+      : "A file that is valid by itself is not final if another file conflicts with it.";
     return renderBanner("bad", [
       `Conflict proven: ${conflicts.join(", ")}`,
       [explanation, ...warnings.map((text) => `${text}.`)].join(" "),
@@ -79,10 +80,14 @@ function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLEl
     ["Prove nothing", unproven],
     ["Copies, counted once", report.copies.length],
     ["Status settled", settled],
-    ["Disputed by a fork, not counted", disputed],
     ...Object.entries(report.status_counts).flatMap(([status, count]): [string, number][] =>
       status === "settled" || status === "disputed" ? [] : [[`Status ${status}`, count]],
     ),
+    ["Disputed by a fork, not counted", disputed],
+    ...Object.entries(report.disputed_counts).map(([status, count]): [string, number] => [
+      `Of those, ${status} on its branch`,
+      count,
+    ]),
   ];
   const totals = createCard(
     "Totals",
@@ -115,7 +120,11 @@ function createDisclosure(
 function renderFork({ height, files, conflicting_files: conflictingFiles, evidence }: Fork, index: number): HTMLElement {
   const others = conflictingFiles.length - new Set(files).size;
   const description = `${[...new Set(files)].join(" against ")}${others > 0 ? `, and ${formatCount(others, "more file")}` : ""}`;
-  const summary = [createElement("strong", "", `Fork at height ${height}`), ": ", description];
+  const summary = [
+    createElement("strong", "", `${index === 0 ? "Fork" : "Further conflict"} at height ${height}`),
+    ": ",
+    description,
+  ];
   return createDisclosure("card fork bad", summary, () => renderVerdict(evidence), index === 0);
 }
 
@@ -133,31 +142,37 @@ function renderDoublePayment({ further_proof: furtherProof, ...doublePayment }: 
   return card;
 }
 
-/** Returns, by file name, what the comparison with the other files adds to its verdict. */
-function collectRemarks(report: AuditReport | undefined): Map<string, [Tone, string][]> {
-  const remarks = new Map<string, [Tone, string][]>();
-  const addRemark = (name: string, tone: Tone, text: string) => {
-    const known = remarks.get(name) ?? [];
-    if (known.every(([, knownText]) => knownText !== text)) remarks.set(name, [...known, [tone, text]]);
-  };
-  for (const name of report?.forks.flatMap((fork) => fork.conflicting_files) ?? []) addRemark(name, "bad", "Part of a fork");
-  for (const { file = "" } of report?.double_payments.flatMap(({ payments }) => payments) ?? [])
-    addRemark(file, "bad", "Part of a double payment");
-  for (const { file, original } of report?.copies ?? []) addRemark(file, "neutral", `Copy of ${original}`);
-  return remarks;
-}
-
 function summarizeFile({ verdict, error }: FileResult): [Tone, Row] {
   if (verdict) return [selectTone(verdict), summarizeVerdict(verdict)];
   if (error !== undefined) return ["warning", ["Not a proof", error]];
   return ["neutral", ["Not checked yet", "Add the chain's genesis.json or a checkpoint."]];
 }
 
-function renderFile(file: FileResult, isDisputed = false): HTMLElement[] {
-  if (!file.verdict) return [renderBanner(...summarizeFile(file))];
-  const elements = renderVerdict(file.verdict);
-  if (isDisputed) elements[0] = renderBanner("bad", DISPUTED_SUMMARY);
-  return elements;
+/** Returns a function that is `summarizeFile` with what the comparison with the other files adds. */
+function createSummarizer(report: AuditReport): typeof summarizeFile {
+  const forkedNames = new Set(report.forks.flatMap((fork) => fork.conflicting_files));
+  const doublePaidNames = new Set(report.double_payments.flatMap(({ payments }) => payments.map(({ file }) => file)));
+  const originalByCopy = new Map(report.copies.map(({ file, original }) => [file, original]));
+  return (file) => {
+    let [tone, [headline, explanation]] = summarizeFile(file);
+    const [verdict, original] = [file.verdict, originalByCopy.get(file.name)];
+    const isDoublePaid = doublePaidNames.has(original ?? file.name);
+    if (original !== undefined && tone === "good") tone = "neutral";
+    if (isDoublePaid)
+      [tone, explanation] = ["bad", "A quorum confirmed this outcome, but the same reference settled more than once."];
+    if (verdict?.verdict === "valid" && report.disputed_height && verdict.height >= report.disputed_height) {
+      headline = verdict.outcome ? `Disputed: ${verdict.outcome.status} on its branch` : "Disputed";
+      [tone, explanation] = ["bad", describeDispute(report.disputed_height)];
+    }
+    if (forkedNames.has(file.name)) [tone, headline] = ["bad", `${headline}. Part of a fork`];
+    if (isDoublePaid) headline += ". Part of a double payment";
+    if (original !== undefined) headline += `. Copy of ${original}`;
+    return [tone, [headline, explanation]];
+  };
+}
+
+function renderFile(file: FileResult, summary = summarizeFile(file)): HTMLElement[] {
+  return [renderBanner(...summary), ...(file.verdict ? renderVerdict(file.verdict).slice(1) : [])];
 }
 
 function describeContent({ outcome, height }: Verdict): string | undefined {
@@ -170,23 +185,19 @@ function describeContent({ outcome, height }: Verdict): string | undefined {
 }
 
 function renderFileList(files: readonly FileResult[], report: AuditReport | undefined): HTMLElement {
-  const remarksByName = collectRemarks(report);
-  const forkedNames = new Set(report?.forks.flatMap((fork) => fork.conflicting_files));
+  const summarize = report ? createSummarizer(report) : summarizeFile;
   const rows = files.map((file) => {
-    const isDisputed = file.verdict?.verdict === "valid" && forkedNames.has(file.name);
-    const [ownTone, [headline, explanation]] = isDisputed ? (["bad", DISPUTED_SUMMARY] as const) : summarizeFile(file);
-    const remarks = remarksByName.get(file.name) ?? [];
-    const severity = TONES_BY_SEVERITY.findIndex((tone) => tone === ownTone || remarks.some(([other]) => other === tone));
+    const [tone, [headline, explanation]] = summarize(file);
     const summary = createElement(
       "span",
       "file-summary",
       createElement("span", "", file.name),
-      createElement("strong", "", [headline, ...remarks.map(([, text]) => text)].join(". ")),
+      createElement("strong", "", headline),
       createElement("span", "note", (file.verdict && describeContent(file.verdict)) ?? explanation),
     );
     return {
-      severity,
-      element: createDisclosure(`file ${TONES_BY_SEVERITY[severity] ?? ""}`, [summary], () => renderFile(file, isDisputed)),
+      severity: TONES_BY_SEVERITY.indexOf(tone),
+      element: createDisclosure(`file ${tone}`, [summary], () => renderFile(file, [tone, [headline, explanation]])),
     };
   });
   const list = createElement("div", "");

@@ -27,6 +27,8 @@ async function addVectors(...paths: string[]): Promise<void> {
   await addFiles(Object.fromEntries(paths.map((path) => [basename(path), readFileSync(join(VECTORS_DIRECTORY, path))])));
 }
 
+const addPayments = (...names: string[]) => addVectors(...names.map((name) => `evidence/payments/${name}.json`));
+
 async function waitForResult(headline: string): Promise<string> {
   await page.getByRole("heading", { name: headline }).waitFor();
   return page.locator("#result").innerText();
@@ -152,7 +154,6 @@ void test("each added receipt keeps its own result, also beside an edited one", 
 });
 
 void test("a proof that conflicts with two earlier receipts is a fork, and a repeated reference a double payment", async () => {
-  const addPayments = (...names: string[]) => addVectors(...names.map((name) => `evidence/payments/${name}.json`));
   await page.goto(PAGE_URL);
   await addPayments("paid-at-2", "first-leg-at-4");
   await waitForResult("Not checked yet");
@@ -166,18 +167,44 @@ void test("a proof that conflicts with two earlier receipts is a fork, and a rep
     /reference INV-1 of firm00[^]*at height 5, index 0\s+Further proof/,
   );
   assert.deepEqual(await listFileRows(), [
-    "bad | first-leg-at-4.json | Disputed. Part of a fork",
+    "bad | first-leg-at-4.json | Disputed: settled on its branch. Part of a fork",
     "bad | paid-at-2.json | Valid receipt: settled. Part of a double payment",
     "bad | other-branch-commit-at-4.json | Disputed. Part of a fork",
-    "bad | paid-at-5.json | Disputed. Part of a fork. Part of a double payment",
+    "bad | paid-at-5.json | Disputed: settled on its branch. Part of a fork. Part of a double payment",
   ]);
   assert.match(
     await page.locator("#totals").innerText(),
-    /Status settled\s+1\s+Disputed by a fork, not counted\s+2\s+Settled amount\s+1\.00 USD/,
+    /Status settled\s+1\s+Disputed by a fork, not counted\s+2\s+Of those, settled on its branch\s+2\s+Settled amount\s+1\.00 USD/,
   );
   await checkLayout(page, "verifier-double-payment");
   await page.locator(".file").getByText("first-leg-at-4.json").click();
   await waitForResult("Disputed");
+});
+
+void test("no receipt of a double payment is green, not even a copy or an opened one", async () => {
+  await page.goto(PAGE_URL);
+  await addVectors("evidence/genesis.json");
+  await addPayments("paid-at-2", "paid-at-2-copy", "paid-at-5");
+  await waitForResult("Conflict proven: 1 double payment");
+  for (const summary of await page.locator(".file > summary").all()) await summary.click();
+  await page.locator(".file.bad .banner.bad").nth(2).waitFor();
+  assert.equal(await page.locator("#result .good").count(), 0);
+});
+
+void test("conflicts at several heights are one fork, which disputes every later receipt and keeps its status", async () => {
+  await page.goto(PAGE_URL);
+  await addVectors("evidence/genesis.json", "evidence/fork_unattributed/amnesia.json");
+  await addPayments("fork-at-3", "refused-at-4", "paid-at-5");
+  const text = await waitForResult("Conflict proven: 1 fork, 2 evidence files");
+  assert.match(text, /forked at or below height 2[^]*Fork at height 2[^]*Further conflict at height 3/);
+  assert.doesNotMatch(text, /Settled amount|Status settled/);
+  assert.deepEqual((await listFileRows()).slice(2), [
+    "bad | refused-at-4.json | Disputed: duplicate_reference on its branch. Part of a fork",
+    "bad | paid-at-5.json | Disputed: settled on its branch",
+  ]);
+  await page.locator(".file").getByText("refused-at-4.json").click();
+  await waitForResult("Disputed: duplicate_reference");
+  await checkLayout(page, "verifier-fork-descendants");
 });
 
 void test("a directory of hundreds of files shows progress, totals and its one fork", async (context) => {

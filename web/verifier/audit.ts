@@ -1,11 +1,11 @@
 /** The comparison of many files, by "Report for many files" in docs/verdicts.md. */
-import type { Anchor } from "./anchor.js";
+import { MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
 import { isHandover, type VerifiedStatement } from "./certificates.js";
 import { isBetter, type Candidate } from "./comparison.js";
 import { getCutoffContext, judgeStatements } from "./evidence.js";
 import { checkFile } from "./files.js";
 import { findDoublePayments, findFurtherProof, groupByKey, type ProvenReceipt } from "./payments.js";
-import { STATEMENT_TYPES } from "./schema.js";
+import { STATEMENT_TYPES, type Statement } from "./schema.js";
 import type { ProgressListener } from "./validators.js";
 import { isProven, type DoublePayment, type FurtherProof, type Verdict } from "./verdict.js";
 
@@ -18,14 +18,23 @@ export interface Fork {
   evidence: Verdict;
 }
 
+interface Conflict {
+  fork: Fork;
+  disputedHeight: bigint;
+}
+
 /** Members have the names of `zuvaro verify --json DIR`. */
 export interface AuditReport {
   file_count: number;
   verdict_counts: Partial<Record<Verdict["verdict"], number>>;
   status_counts: Record<string, number>;
+  disputed_counts: Record<string, number>;
   settled_amounts: Record<string, string>;
   copies: { file: string; original: string }[];
   failures: { file: string; verdict: Verdict["verdict"]; reason: string | undefined }[];
+  /** Nothing is final from this height on. */
+  disputed_height: bigint | undefined;
+  /** One entry for each conflict. Two branches can conflict at many heights. */
   forks: Fork[];
   fork: Fork | undefined;
   double_payments: (DoublePayment & { further_proof: FurtherProof | undefined })[];
@@ -69,30 +78,46 @@ function compareCertificates({ statement: a, files: [fileA] }: Certificate, { st
   );
 }
 
+function getLowerHeight(height: bigint | undefined, other: bigint): bigint {
+  return height !== undefined && height < other ? height : other;
+}
+
+/** Returns the lowest height that two conflicting certificates dispute. A context holds its parent's hash and results. */
+function getDisputedHeight(a: Statement, b: Statement): bigint {
+  return a.height === b.height && a.height > 1n && a.context_hash !== b.context_hash
+    ? a.height - 1n
+    : getLowerHeight(a.height, b.height);
+}
+
 /** Returns the best conflict among `pairs`, each of which has the lower height first. */
-function findBestConflict(anchor: Anchor, pairs: readonly (readonly [Certificate, Certificate])[]): Fork | undefined {
+function findBestConflict(anchor: Anchor, pairs: readonly (readonly [Certificate, Certificate])[]): Conflict | undefined {
   const conflicting = new Set<Certificate>();
   let best: (Candidate & { lower: Certificate; higher: Certificate }) | undefined;
+  let disputedHeight = MAX_HEIGHT_OR_TIME;
   for (const [lower, higher] of pairs) {
     const verdict = judgeStatements(anchor, lower, higher);
     if (!verdict) continue;
     conflicting.add(lower).add(higher);
+    disputedHeight = getLowerHeight(disputedHeight, getDisputedHeight(lower.statement, higher.statement));
     const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : 2, lower, higher };
     if (!best || isBetter(candidate, best)) best = candidate;
   }
   const files = [...new Set([...conflicting].flatMap((certificate) => certificate.files))];
   return (
     best && {
-      height: best.lower.statement.height,
-      files: [best.lower.files[0].name, best.higher.files[0].name],
-      conflicting_files: files.sort((a, b) => a.index - b.index).map(({ name }) => name),
-      evidence: best.verdict,
+      disputedHeight,
+      fork: {
+        height: best.lower.statement.height,
+        files: [best.lower.files[0].name, best.higher.files[0].name],
+        conflicting_files: files.sort((a, b) => a.index - b.index).map(({ name }) => name),
+        evidence: best.verdict,
+      },
     }
   );
 }
 
 /** Returns the best conflict of one of `certificates`, which have one height, with a later one or with one of `next`. */
-function findFork(anchor: Anchor, certificates: readonly Certificate[], next: readonly Certificate[]): Fork | undefined {
+function findFork(anchor: Anchor, certificates: readonly Certificate[], next: readonly Certificate[]): Conflict | undefined {
   const compared = new Set(
     groupByKey(certificates, ({ statement }) => statement.type).flatMap((group) => group.slice(0, MAX_COMPARED_CERTIFICATES)),
   );
@@ -103,22 +128,29 @@ function findFork(anchor: Anchor, certificates: readonly Certificate[], next: re
 }
 
 /** Returns the fork that `file` proves if it is an evidence file, alone or with one of `certificates`. */
-function findEvidenceFork(anchor: Anchor, file: AuditedFile, certificates: readonly Certificate[]): Fork | undefined {
+function findEvidenceFork(anchor: Anchor, file: AuditedFile, certificates: readonly Certificate[]): Conflict | undefined {
   const pairs = file.evidenceCertificates.flatMap((verified) => {
     const own: Certificate = { ...verified, files: [file] };
     return certificates.map((other) =>
       other.statement.height < own.statement.height ? ([other, own] as const) : ([own, other] as const),
     );
   });
-  const fork = findBestConflict(anchor, pairs);
+  const conflict = findBestConflict(anchor, pairs);
   const { name, verdict } = file;
-  return verdict.is_fork
-    ? { height: verdict.height, files: [name, name], conflicting_files: fork?.conflicting_files ?? [name], evidence: verdict }
-    : fork;
+  if (!verdict.is_fork || !verdict.statements) return conflict;
+  return {
+    disputedHeight: getLowerHeight(conflict?.disputedHeight, getDisputedHeight(...verdict.statements)),
+    fork: {
+      height: verdict.height,
+      files: [name, name],
+      conflicting_files: conflict?.fork.conflicting_files ?? [name],
+      evidence: verdict,
+    },
+  };
 }
 
 /** `heights` holds the certificates of each height, in ascending order. */
-function findForks(anchor: Anchor, heights: readonly Certificate[][]): Fork[] {
+function findForks(anchor: Anchor, heights: readonly Certificate[][]): Conflict[] {
   const laterCertificates = heights.map((_, index) => [...(heights[index + 1] ?? [])]);
   let handoverIndex: number | undefined;
   // Only the handover of a cutoff's own validator set need share signers with it.
@@ -164,16 +196,20 @@ export class Audit {
     const certificates = [...this.certificates.values()].sort(compareCertificates);
     const heights = groupByKey(certificates, ({ statement }) => statement.height);
     const provenForks = this.files.flatMap((file) => findEvidenceFork(this.anchor, file, certificates) ?? []);
-    const forks = [...findForks(this.anchor, heights), ...provenForks].sort((a, b) => Number(a.height - b.height));
+    const conflicts = [...findForks(this.anchor, heights), ...provenForks];
+    const forks = conflicts.map(({ fork }) => fork).sort((a, b) => Number(a.height - b.height));
+    const disputedHeight = conflicts
+      .map((conflict) => conflict.disputedHeight)
+      .reduce<bigint | undefined>(getLowerHeight, undefined);
     const positions = groupByKey(this.receipts, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index}`);
     const originals = positions.map(([original]) => original);
     const originalByCopy = new Map(positions.flatMap(([original, ...copies]) => copies.map((copy) => [copy, original.file])));
-    const conflictingNames = new Set(forks.flatMap((fork) => fork.conflicting_files));
-    const isDisputed = ({ file, outcome }: Required<ProvenReceipt>) => outcome.status === "settled" && conflictingNames.has(file);
+    const isDisputed = ({ height }: ProvenReceipt) => disputedHeight !== undefined && height >= disputedHeight;
     return {
       file_count: this.files.length,
       verdict_counts: countByKey(this.files, ({ verdict }) => verdict.verdict),
       status_counts: countByKey(originals, (receipt) => (isDisputed(receipt) ? "disputed" : receipt.outcome.status)),
+      disputed_counts: countByKey(originals.filter(isDisputed), ({ outcome }) => outcome.status),
       settled_amounts: sumSettledTransfers(originals.filter((receipt) => !isDisputed(receipt))),
       copies: this.receipts.flatMap((receipt) => {
         const original = originalByCopy.get(receipt);
@@ -182,6 +218,7 @@ export class Audit {
       failures: this.files.flatMap(({ name, verdict }) =>
         isProven(verdict) ? [] : { file: name, verdict: verdict.verdict, reason: verdict.reason },
       ),
+      disputed_height: disputedHeight,
       forks,
       fork: forks[0],
       double_payments: findDoublePayments(originals).map((doublePayment) => ({

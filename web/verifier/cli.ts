@@ -23,6 +23,7 @@ import {
 import { escapeInvisible } from "./json.js";
 import {
   describeCulprit,
+  describeDispute,
   describeDoublePayment,
   describeFurtherProof,
   describeStatement,
@@ -78,12 +79,14 @@ function formatAuditReport(report: AuditReport): string {
     `Files: ${report.file_count}`,
     ...Object.entries(report.verdict_counts).map(([verdict, count]) => `Verdict ${verdict}: ${count}`),
     ...Object.entries(report.status_counts).map(([status, count]) => `Status ${status}: ${count}`),
+    ...Object.entries(report.disputed_counts).map(([status, count]) => `Disputed, ${status} on its branch: ${count}`),
     ...report.failures.map(({ file, verdict, reason = "" }) => `${file} is ${verdict}: ${reason}`),
     ...report.copies.map(({ file, original }) => `${file} is a copy of ${original}; its outcome counts once`),
     ...Object.entries(report.settled_amounts).map(([asset, amount]) => `Settled: ${formatAmount(amount, asset)}`),
+    ...(report.disputed_height ? [`FORK: ${describeDispute(report.disputed_height)}`] : []),
     ...report.forks.map(
       ({ height, files, evidence }) =>
-        `FORK: ${files[0] === files[1] ? `${files[0]} proves a` : files.join(" and ")} conflict at height ${height} (${evidence.class}, ${evidence.culprits.length} validators named)`,
+        `  ${files[0] === files[1] ? `${files[0]} proves a` : files.join(" and ")} conflict at height ${height} (${evidence.class}, ${evidence.culprits.length} validators named)`,
     ),
   ];
   const doublePayments = report.double_payments.map(({ further_proof: furtherProof, ...doublePayment }) =>

@@ -129,6 +129,10 @@ export function describeFurtherProof({ height, branch_height: branchHeight }: Fu
   ];
 }
 
+export function describeDispute(disputedHeight: bigint): string {
+  return `The chain forked at or below height ${disputedHeight}. Nothing from that height on is final, or counted as settled.`;
+}
+
 export function describeDoublePayment({ reference, firm, firm_name: firmName, payments }: DoublePayment): Row[] {
   return [
     ["Paid twice", `reference ${escapeInvisible(reference)} of ${firmName ?? `firm number ${firm}`}`],

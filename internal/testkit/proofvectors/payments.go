@@ -135,7 +135,7 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addAudit(AuditExpectation{SettledCount: 5, DoublePayments: [][]string{getPaths("paid-at-2", "paid-at-3", "paid-at-5"), getPaths("minted-at-3", "minted-at-5")}},
 		"Two double payments.", getPaths("paid-at-5", "minted-at-3", "paid-at-2", "minted-at-5", "paid-at-3")...)
 	nextHeight := getPaths("posted-at-3", "minted-at-3", "other-branch-commit-at-4")
-	addAudit(expectForks(1, 1, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
+	addAudit(expectForks(1, 2, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
 		append(getPaths("paid-at-2"), nextHeight...)...)
 	atCutoff := getPaths("first-leg-at-4", "other-branch-commit-at-7")
 	addAudit(expectForks(0, 1, ExpectedFork{4, lunatic, atCutoff}), "A receipt contradicts an epoch proof of the other file.", atCutoff...)
@@ -160,5 +160,8 @@ func (g *evidenceGenerator) addPaymentCases() {
 		"Fork evidence contradicts the receipts of its height and of the next, and none below.", append(getPaths("paid-at-2"), withForkEvidence...)...)
 	withOffense := getPaths("paid-at-3", "vote-against-commit-at-3")
 	addAudit(expectForks(0, 1, ExpectedFork{3, equivocation, withOffense}), "The commit certificate in the evidence of an offense contradicts a receipt.", withOffense...)
+	addAudit(expectForks(1, 2, ExpectedFork{3, equivocation, getPaths("fork-at-3")}), "A fork disputes later receipts, although it contradicts none of their certificates.",
+		getPaths("paid-at-2", "fork-at-3", "other-leg-at-5", "minted-at-5")...)
+	addAudit(expectForks(0, 1, ExpectedFork{2, types.Amnesia.String(), []string{forkEvidence}}), "A failure above a fork is not final either.", forkEvidence, pathByName["refused-at-4"])
 	addAudit(expectForks(1, 0), "A vote without a quorum disputes no receipt.", "culprits_named/vote-against-certificate.json", pathByName["paid-at-2"])
 }

@@ -57,4 +57,9 @@ func (g *evidenceGenerator) addSuccessorPairs() {
 	g.addData(culprits, GenesisName, "successor-against-confirm", "The successor has another context than the confirmed one.", genuine.Encode(), forged.Encode())
 	g.addData(culprits, GenesisName, "successor-against-successor", "Two successors of one block have different contexts.",
 		newSuccessorReceipt(g.chain, 2).Encode(), forged.Encode())
+	pair := g.manifest.Cases[len(g.manifest.Cases)-1].Files
+	g.manifest.Audits = append(g.manifest.Audits, AuditCase{
+		Description: "Two contexts of height 3 dispute the results of height 2.", Files: pair,
+		AuditExpectation: AuditExpectation{DisputedCount: 2, Forks: []ExpectedFork{{3, types.Lunatic.String(), pair}}, DoublePayments: [][]string{pair}},
+	})
 }

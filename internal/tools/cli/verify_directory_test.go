@@ -53,7 +53,7 @@ func TestVerifyDirectoryReportsAForkBetweenValidFiles(t *testing.T) {
 		}
 		var output bytes.Buffer
 		exitCode := Run(t.Context(), []string{"verify", "--genesis", vectorDirectory + "/genesis.json", directory}, &output, &output)
-		reportsFork := strings.Contains(output.String(), `FORK: "first.json" and "second.json"`)
+		reportsFork := strings.Contains(output.String(), `"first.json" and "second.json"`)
 		if !strings.Contains(output.String(), "Verdict valid: 2") || reportsFork != isFork || (exitCode == 1) != isFork {
 			t.Errorf("%s: exit code %d with %q, expected two valid files and a fork: %v", pair, exitCode, output.String(), isFork)
 		}
@@ -72,7 +72,7 @@ func TestVerifyReportsDoublePaymentsCopiesAndForksAcrossHeights(t *testing.T) {
 		{[]string{"paid-at-2", "refused-at-4"}, false, 1, `undetermined[^$]*Further proof: .* source of the proof of height 4`},
 		{[]string{"paid-at-2", "paid-at-5"}, true, 1, `DOUBLE PAYMENT: reference "INV-1" of firm00\n +"paid-at-2.json": 1.00 USD [^$]*Further proof`},
 		{[]string{"paid-at-2", "paid-at-2-copy"}, true, 0, `Status settled: 1\n.* is a copy of .*\nSettled: 1.00 USD\n$`},
-		{[]string{"paid-at-3", "other-branch-commit-at-4"}, true, 1, `FORK: "paid-at-3.json" and "other-branch-commit-at-4.json" conflict at height 3 \(lunatic, 7 validators named\)`},
+		{[]string{"paid-at-3", "other-branch-commit-at-4"}, true, 1, `FORK: the chain forked at or below height 3;.*\n  "paid-at-3.json" and "other-branch-commit-at-4.json" conflict at height 3 \(lunatic, 7 validators named\)`},
 	} {
 		directory := t.TempDir()
 		paths := make([]string, len(testCase.names))
