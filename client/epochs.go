@@ -170,12 +170,3 @@ func (f *epochFollower) followPage(ctx context.Context, n *node, knownEpoch, tar
 	}
 	return nil
 }
-
-// GetCheckpoint returns the verified validator set of the latest block's epoch, or of a later one, as a trust anchor
-// for the offline verifiers. It selects that block as GetCommitProof does, but only from nodes that show that they are current.
-func (c *Client) GetCheckpoint(ctx context.Context) (*verify.Checkpoint, error) {
-	if err := c.verifyCurrentCommit(ctx, c.selectOwnFirm("")); err != nil {
-		return nil, fmt.Errorf("a checkpoint needs nodes that confirm with a quorum that they are current: %w", err)
-	}
-	return c.chain.lightClient.ExportCheckpoint(c.GetGenesis()), nil
-}

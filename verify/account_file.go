@@ -66,7 +66,8 @@ func (f *AccountFile) Check(anchor *Anchor) Verdict {
 
 // VerifyBranch checks the whole file and returns its branch.
 func (f *AccountFile) VerifyBranch(anchor *Anchor) (*Branch, error) {
-	if err := anchor.checkChainID(f.ChainID); err != nil {
+	anchor, err := anchor.selectAnchor(f.ChainID, &f.Header, f.GetConfirmation())
+	if err != nil {
 		return nil, err
 	}
 	client, err := anchor.FollowEpochProofs(f.EpochProofs)

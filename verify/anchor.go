@@ -7,67 +7,18 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// Checkpoint pins the validator set of one epoch. Its holder trusts it as it would trust a genesis file.
-type Checkpoint struct {
-	Envelope
-	EpochLength types.EpochLength   `json:"epoch_length"`
-	Epoch       types.Epoch         `json:"epoch"`
-	Validators  *types.ValidatorSet `json:"validators"`
-	// Genesis and EpochProofs lead from the chain id to Validators. A file needs them, and NewCheckpoint sets them.
-	Genesis     *types.Genesis      `json:"genesis,omitzero"`
-	EpochProofs []*types.EpochProof `json:"epoch_proofs,omitzero"`
-}
-
-// NewCheckpoint returns the checkpoint of epoch, whose set is validators, with the proofs that lead to it from genesis.
-func NewCheckpoint(genesis *types.Genesis, proofs []*types.EpochProof, epoch types.Epoch, validators *types.ValidatorSet) *Checkpoint {
-	embedded := *genesis
-	embedded.Auditors = append([]crypto.Ed25519PublicKey{}, genesis.Auditors...) // A file has no null.
-	checkpoint := &Checkpoint{
-		Envelope: NewEnvelope(CheckpointKind, genesis.GetChainID()), EpochLength: genesis.Parameters.EpochLength, Epoch: epoch,
-		Validators: validators, Genesis: &embedded, EpochProofs: append([]*types.EpochProof{}, proofs...),
-	}
-	checkpoint.Version = getRequiredVersion(checkpoint.listContexts(), nil)
-	return checkpoint
-}
-
-func (c *Checkpoint) listContexts() []*types.Context { return listContexts(c.EpochProofs) }
-
-// verifyOrigin checks that the checkpoint's set is that of its epoch on a branch of the chain that it names.
-func (c *Checkpoint) verifyOrigin(scheme types.Scheme) error {
-	if c.Genesis == nil || c.EpochProofs == nil || c.Validators == nil {
-		return newInvalidError("the checkpoint lacks the genesis and the epoch proofs that tie it to its chain id; export it again with zuvaro checkpoint export")
-	}
-	if err := c.Genesis.Validate(); err != nil {
-		return newInvalidError("the checkpoint's genesis: %w", err)
-	}
-	anchor, err := NewGenesisAnchor(c.Genesis, scheme)
-	if err != nil {
-		return err
-	}
-	client, err := anchor.FollowEpochProofs(c.EpochProofs)
-	if err != nil {
-		return err
-	}
-	if derived := client.GetCheckpoint(); derived.ChainID != c.ChainID || derived.EpochLength != c.EpochLength || derived.Epoch != c.Epoch ||
-		derived.Validators.GetHash() != c.Validators.GetHash() {
-		return newInvalidError("the checkpoint's genesis and epoch proofs do not lead to its chain id, epoch and validators")
-	}
-	return nil
-}
-
-// Encode returns the checkpoint file.
-func (c *Checkpoint) Encode() []byte { return EncodeFile(c) }
 
 // Anchor is an immutable root of trust. The proofs of possession of its validators are verified.
 type Anchor struct {
 	checkpoint Checkpoint
 	scheme     types.Scheme
 	// firms is empty unless the anchor is a genesis.
-	firms []types.GenesisFirm
+	firms     []types.GenesisFirm
+	isGenesis bool
+	// origin has the genesis validators of a checkpoint with a block.
+	origin *Anchor
 }
 
 // NewGenesisAnchor trusts a valid genesis.
@@ -79,11 +30,11 @@ func NewGenesisAnchor(genesis *types.Genesis, scheme types.Scheme) (*Anchor, err
 	if err != nil {
 		return nil, err
 	}
-	anchor.firms = genesis.Firms
+	anchor.firms, anchor.isGenesis = genesis.Firms, true
 	return anchor, nil
 }
 
-// NewCheckpointAnchor trusts checkpoint. Heights before its epoch are not reachable from it.
+// NewCheckpointAnchor trusts checkpoint. Of the heights before its epoch, only the ancestors that its block lists are reachable.
 func NewCheckpointAnchor(checkpoint *Checkpoint, scheme types.Scheme) (*Anchor, error) {
 	if checkpoint.EpochLength < types.MinEpochLength || checkpoint.Validators == nil ||
 		uint64(checkpoint.Epoch) >= types.MaxExactInteger/uint64(checkpoint.EpochLength) {
@@ -95,7 +46,28 @@ func NewCheckpointAnchor(checkpoint *Checkpoint, scheme types.Scheme) (*Anchor, 
 	}
 	anchor := &Anchor{checkpoint: *checkpoint, scheme: scheme}
 	anchor.checkpoint.Genesis, anchor.checkpoint.EpochProofs = nil, nil
+	if checkpoint.Block != nil {
+		if err := anchor.pinBlock(*checkpoint.Block, checkpoint.Genesis); err != nil {
+			return nil, fmt.Errorf("the checkpoint's block: %w", err)
+		}
+	}
 	return anchor, nil
+}
+
+func (a *Anchor) pinBlock(block PinnedBlock, genesis *types.Genesis) (err error) {
+	if genesis == nil || genesis.GetChainID() != a.GetChainID() {
+		return newInvalidError("it needs the genesis of chain %s", a.GetChainID())
+	}
+	if err := a.NewLightClient().VerifyCommit(&block.Header, block.Commit); err != nil {
+		return err
+	}
+	if _, err := block.verifyAncestors(); err != nil {
+		return err
+	}
+	if a.origin, err = NewGenesisAnchor(genesis, a.scheme); err == nil {
+		a.checkpoint.Block, a.origin.firms = &block, nil
+	}
+	return err
 }
 
 // DecodeAnchor decodes a genesis file, or a checkpoint file whose set follows from its chain id.
@@ -111,11 +83,8 @@ func DecodeAnchor(data []byte, scheme types.Scheme) (*Anchor, error) {
 		}
 		return NewGenesisAnchor(genesis, scheme)
 	}
-	checkpoint := new(Checkpoint)
-	if err := DecodeFile(data, checkpoint, CheckpointKind); err != nil {
-		return nil, err
-	}
-	if err := checkpoint.verifyOrigin(scheme); err != nil {
+	checkpoint, err := DecodeCheckpoint(data, scheme)
+	if err != nil {
 		return nil, err
 	}
 	return NewCheckpointAnchor(checkpoint, scheme)

@@ -31,6 +31,8 @@ type Audit struct {
 	outcomes      []*provenOutcome // By file index; nil unless the file is a valid receipt.
 	certificates  map[certificateKey]*auditedCertificate
 	validatorSets map[types.Hash]*storedSet
+	// Of branchCount verified blocks, historyBranchCount are in the history of the anchor's block.
+	branchCount, historyBranchCount int
 }
 
 type certificateKey struct {
@@ -49,6 +51,8 @@ type auditedCertificate struct {
 type AuditReport struct {
 	FileCount     int            `json:"file_count"`
 	VerdictCounts map[Result]int `json:"verdict_counts"`
+	// Basis is the weakest among the verified blocks.
+	Basis *Basis `json:"basis"`
 	// StatusCounts counts the outcomes of the valid receipts, without Copies. One from DisputedHeight on counts as "disputed",
 	// and by its own status in DisputedCounts.
 	StatusCounts   map[string]int `json:"status_counts"`
@@ -131,6 +135,9 @@ func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
 
 // addBranch requires the mutex.
 func (a *Audit) addBranch(fileIndex int, branch *Branch) {
+	if a.branchCount++; a.anchor.isInHistory(branch) {
+		a.historyBranchCount++
+	}
 	for _, certificate := range slices.Concat(branch.cutoffs, branch.finals) {
 		a.addCertificate(fileIndex, certificate)
 	}
@@ -162,6 +169,7 @@ func (a *Audit) BuildReport() *AuditReport {
 	})
 	report := &AuditReport{
 		FileCount: len(a.fileNames), VerdictCounts: maps.Clone(a.verdictCounts), Failures: []FailedFile{},
+		Basis: a.anchor.getBasis(a.branchCount > 0 && a.historyBranchCount == a.branchCount),
 		Forks: a.findForks(certificates), DoublePayments: []AuditedDoublePayment{},
 	}
 	for _, fileIndex := range slices.Sorted(maps.Keys(a.failures)) {

@@ -38,6 +38,7 @@ func (r *AuditReport) WriteText(writer io.Writer) error {
 		amount, _ := new(big.Rat).SetString(fmt.Sprintf("%se-%d", r.SettledAmounts[asset], asset.GetDecimals()))
 		fmt.Fprintf(&text, "Settled: %s %s\n", amount.FloatString(int(asset.GetDecimals())), asset.GetCode())
 	}
+	fmt.Fprintf(&text, "Rests on: %s\n", r.Basis)
 	if r.DisputedHeight > 0 {
 		fmt.Fprintf(&text, "FORK: the chain forked at or below height %d; nothing from that height on is final, or counted as settled\n", r.DisputedHeight)
 	}

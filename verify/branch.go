@@ -97,6 +97,9 @@ func (b *Branch) newSide(statement *verifiedStatement) EvidenceSide {
 // BranchFile is a file that proves one block: a *ProofFile or an *AccountFile.
 type BranchFile interface {
 	VerifyBranch(anchor *Anchor) (*Branch, error)
+	GetHeight() types.Height
+	// GetConfirmation returns nil for a commit proof.
+	GetConfirmation() *Confirmation
 }
 
 // DecodeBranchFile decodes a commit proof, a receipt or an account proof. It verifies nothing.
@@ -127,15 +130,19 @@ func CompareProofs(anchor *Anchor, firstFile, secondFile BranchFile) (*EvidenceF
 		}
 	}
 	first, second := &proofs[0], &proofs[1]
-	file, verdict := CompareBranches(first.Branch, second.Branch)
+	file, verdict := compareBranchesOfAnchor(anchor, first.Branch, second.Branch)
 	compareOutcomes(anchor, first, second, &verdict)
+	verdict.Basis = anchor.getBasis(anchor.isInHistory(first.Branch) && anchor.isInHistory(second.Branch))
 	return file, verdict
 }
 
 // CompareBranches is CompareProofs for the certificates of two verified branches of one anchor. It compares each cutoff
 // commit with the other branch's for that epoch, and each block's certificates with the whole other branch.
 func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
-	anchor := first.client.anchor
+	return compareBranchesOfAnchor(first.client.anchor, first, second)
+}
+
+func compareBranchesOfAnchor(anchor *Anchor, first, second *Branch) (*EvidenceFile, Verdict) {
 	cutoffPairs := pairCutoffs(first.cutoffs, second.cutoffs)
 	search := strongestSearch{length: anchor.GetEpochLength(), lastCommonHeight: findLastCommonHeight(cutoffPairs, anchor.GetEpochLength())}
 	for _, pair := range cutoffPairs {

@@ -48,6 +48,9 @@ func checkFile(anchor *Anchor, data []byte) checkedFile {
 	if err != nil {
 		return checkedFile{verdict: NewErrorVerdict(err)}
 	}
+	if checked.verdict.Result != Invalid && checked.verdict.Result != Untrusted {
+		checked.verdict.Basis = anchor.getBasis(checked.branch != nil && anchor.isInHistory(checked.branch))
+	}
 	return checked
 }
 

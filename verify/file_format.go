@@ -18,6 +18,8 @@ const (
 	FileFormat = "zuvaro-proof"
 	// FileVersion is the highest version.
 	FileVersion = 4
+	// pinnedBlockFileVersion is the lowest version of a checkpoint with a PinnedBlock.
+	pinnedBlockFileVersion = 4
 	// successorFileVersion is the lowest version of a file that holds a Successor.
 	successorFileVersion = 3
 	firstFileVersion     = 1

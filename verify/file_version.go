@@ -76,7 +76,11 @@ func checkVersion(envelope Envelope, file any) error {
 			return err
 		}
 	}
-	if required := getRequiredVersion(contexts, confirmation); envelope.Version != required {
+	required := getRequiredVersion(contexts, confirmation)
+	if checkpoint, isCheckpoint := file.(*Checkpoint); isCheckpoint && checkpoint.Block != nil {
+		required = max(required, pinnedBlockFileVersion)
+	}
+	if envelope.Version != required {
 		return newInvalidError("%s file has version %d, but its content requires version %d", envelope.Kind, envelope.Version, required)
 	}
 	return nil

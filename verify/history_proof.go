@@ -33,9 +33,12 @@ func (p *HistoryProof) Verify(context *types.Context) error {
 
 // Encode returns the canonical encoding.
 func (p *HistoryProof) Encode() []byte {
-	buffer := append(binary.BigEndian.AppendUint64(nil, uint64(p.Height)), p.BlockHash[:]...)
-	buffer = binary.AppendUvarint(buffer, uint64(len(p.Path)))
-	for _, hash := range p.Path {
+	return appendHashList(append(binary.BigEndian.AppendUint64(nil, uint64(p.Height)), p.BlockHash[:]...), p.Path)
+}
+
+func appendHashList(buffer []byte, hashes []types.Hash) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(hashes)))
+	for _, hash := range hashes {
 		buffer = append(buffer, hash[:]...)
 	}
 	return buffer

@@ -142,10 +142,15 @@ func (c *LightClient) FindValidators(hash types.Hash) (*types.ValidatorSet, bool
 	return nil, false
 }
 
-// ExportCheckpoint returns the checkpoint file of the last known epoch. genesis is the light client's anchor.
-func (c *LightClient) ExportCheckpoint(genesis *types.Genesis) *Checkpoint {
-	last := c.GetCheckpoint()
-	return NewCheckpoint(genesis, c.GetEpochProofsBetween(0, last.Epoch), last.Epoch, last.Validators)
+// ExportCheckpoint returns the checkpoint file that pins commit, which the light client has verified. genesis is its anchor.
+func (c *LightClient) ExportCheckpoint(genesis *types.Genesis, commit *CommitProof) (*Checkpoint, error) {
+	validators, err := c.GetContextValidators(&commit.Header.Context)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint := NewCheckpoint(genesis, c.GetEpochProofsTo(commit.GetHeight()), c.anchor.GetEpochLength().GetEpoch(commit.GetHeight()), validators)
+	checkpoint.Version, checkpoint.Block = pinnedBlockFileVersion, &PinnedBlock{CommitProof: *commit, Ancestors: []Ancestor{}, Proof: []types.Hash{}}
+	return checkpoint, nil
 }
 
 // GetCheckpoint returns the last known epoch and its set, for NewCheckpointAnchor. A file needs ExportCheckpoint.
@@ -154,6 +159,7 @@ func (c *LightClient) GetCheckpoint() *Checkpoint {
 	defer c.mutex.RUnlock()
 	checkpoint := c.anchor.checkpoint
 	checkpoint.Epoch, checkpoint.Validators = c.getLastSet()
+	checkpoint.Block = nil
 	return &checkpoint
 }
 

@@ -50,7 +50,7 @@ func TestLightClientFollowsEpochsConcurrentlyAndPinsACheckpoint(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	anchor, err := verify.DecodeAnchor(client.ExportCheckpoint(chain.Genesis).Encode(), types.BLSScheme{})
+	anchor, err := verify.DecodeAnchor(requireSuccess(client.ExportCheckpoint(chain.Genesis, &last.CommitProof)).Encode(), types.BLSScheme{})
 	if err != nil || anchor.GetEpoch() != 3 || len(client.GetEpochProofs()) != 3 {
 		t.Fatalf("checkpoint %+v after %d proofs: %v", anchor, len(client.GetEpochProofs()), err)
 	}

@@ -2,12 +2,10 @@ package verify_test
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofvectors"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -61,54 +59,29 @@ func TestGenesisWithAMissingRepeatedOrDifferentlyCasedMemberIsRefused(t *testing
 	}
 }
 
-func TestKnownIssueCommitsOfAdjacentHeightsNameNobody(t *testing.T) {
-	chain := proofchain.New(types.NewDefaultParameters(), 1, 1, 1, 1)
-	chain.AppendEmptyBlocks(2)
-	equivocation := chain.NewCommitFile(1)
-	equivocation.Header.Payload.Time++
-	equivocation.Commit = chain.SignCommit(&equivocation.Header, chain.Genesis.Validators)
-	var violation error
-	if verdict := verify.CheckProofs(newChainAnchor(t, chain), equivocation.Encode(), chain.NewCommitFile(2).Encode()); len(verdict.Culprits) == 0 {
-		violation = fmt.Errorf("a fork by equivocation has class %s and no culprit", verdict.Class)
-	}
-	knownissue.ExpectFailure(t, "adjacent-commits-name-nobody", violation)
-}
-
-func TestKnownIssueRetiredSetForgesAProofThatIsValidFromTheGenesis(t *testing.T) {
-	parameters := types.NewDefaultParameters()
-	parameters.EpochLength = 6
-	chain, retired := proofchain.New(parameters, 1, 1, 1, 1), proofchain.New(parameters, 1, 1, 1, 1)
-	chain.NextValidators = proofchain.NewValidatorSet(10, 1)
-	chain.AppendEmptyBlocks(20)
-	retired.AppendEmptyBlocks(20)
-	anchor, forged := newChainAnchor(t, chain), retired.NewCommitFile(20).Encode()
-	if verdict := verify.CheckProofs(anchor, forged, chain.NewCommitFile(20).Encode()); verdict.Result != verify.CulpritsNamed {
-		t.Fatalf("beside a real proof the verdict is %+v", verdict)
-	}
-	var violation error
-	if verdict := verify.CheckProofs(anchor, forged); verdict.Result == verify.Valid {
-		violation = fmt.Errorf("a proof of height %d by the retired set is valid", verdict.Height)
-	}
-	knownissue.ExpectFailure(t, "retired-set-forges-receipt", violation)
-}
-
-func TestCheckpointIsRefusedUnlessItsGenesisAndProofsLeadToItsSet(t *testing.T) {
-	for name, alter := range map[string]func(*verify.Checkpoint){
-		"unaltered":     func(*verify.Checkpoint) {},
-		"earlier form":  func(c *verify.Checkpoint) { c.Genesis, c.EpochProofs = nil, nil },
-		"other set":     func(c *verify.Checkpoint) { c.Validators = proofchain.NewValidatorSet(30, 1) },
-		"other epoch":   func(c *verify.Checkpoint) { c.Epoch++ },
-		"other length":  func(c *verify.Checkpoint) { c.EpochLength++ },
-		"other genesis": func(c *verify.Checkpoint) { c.Genesis.Time++ },
-		"forged proof":  func(c *verify.Checkpoint) { c.EpochProofs[0].Header.Payload.Time++ },
-	} {
-		checkpoint := new(verify.Checkpoint)
-		if err := verify.DecodeFile(readEvidenceVector(t, proofvectors.CheckpointName), checkpoint, verify.CheckpointKind); err != nil {
-			t.Fatal(err)
+// The header of height 2 is the same whether its parent committed in the round of the conflicting block or in a later one,
+// and in the second case an honest validator can have signed both. The round of the parent's commit decides.
+func TestCommitsOfAdjacentHeightsProveAForkAndOneFurtherProofNamesAThird(t *testing.T) {
+	for round, expectedClass := range []types.EvidenceClass{types.Equivocation, types.Amnesia} {
+		chain := proofchain.New(types.NewDefaultParameters(), 1, 1, 1, 1)
+		other, anchor := chain.Clone(), newChainAnchor(t, chain)
+		other.AppendBlock(proofchain.NewOutcome("INV-1", 1))
+		other.AppendBlock()
+		chain.AppendEmptyBlocks(2)
+		parent := chain.Blocks[0]
+		parent.Commit = types.Certificate{Round: types.Round(round), Aggregate: chain.Sign(parent.Header.GetStatement(types.Precommit, types.Round(round)), parent.Validators)}
+		lower, higher := other.NewCommitFile(1).Encode(), chain.NewCommitFile(2).Encode()
+		verdict := verify.CheckProofs(anchor, lower, higher)
+		if !verdict.IsFork || len(verdict.Culprits) > 0 || verdict.FurtherProof == nil || *verdict.FurtherProof != (verify.FurtherProof{Height: 1, BranchHeight: 2}) {
+			t.Errorf("round %d: got %s, expected a fork without culprits and a further proof", round, verdict.EncodeJSON())
 		}
-		alter(checkpoint)
-		if _, err := verify.DecodeAnchor(checkpoint.Encode(), types.BLSScheme{}); (err == nil) != (name == "unaltered") {
-			t.Errorf("%s: got error %v", name, err)
+		if verdict := verify.CheckProofs(anchor, lower, chain.NewCommitFile(1).Encode()); verdict.Class != expectedClass.String() {
+			t.Errorf("round %d: the commits of height 1 have class %q, expected %s", round, verdict.Class, expectedClass)
+		}
+		for _, further := range []*verify.ProofFile{other.NewCommitFile(2), other.NewReceiptFile(1, 0)} {
+			if verdict := verify.CheckProofs(anchor, further.Encode(), higher); !verdict.NamesOverAThird() {
+				t.Errorf("round %d: the further %s proof gives %s", round, further.Kind, verdict.EncodeJSON())
+			}
 		}
 	}
 }

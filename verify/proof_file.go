@@ -72,9 +72,14 @@ func (f *ProofFile) GetStatements() []types.SignedStatement {
 
 // Verify checks the whole file, and returns the light client of its branch.
 func (f *ProofFile) Verify(anchor *Anchor) (*LightClient, error) {
-	if err := anchor.checkChainID(f.ChainID); err != nil {
+	selected, err := anchor.selectAnchor(f.ChainID, &f.Header, f.GetConfirmation())
+	if err != nil {
 		return nil, err
 	}
+	return f.verifyFromSelectedAnchor(selected)
+}
+
+func (f *ProofFile) verifyFromSelectedAnchor(anchor *Anchor) (*LightClient, error) {
 	client, err := anchor.FollowEpochProofs(f.EpochProofs)
 	if err != nil {
 		return nil, err

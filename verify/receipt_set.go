@@ -95,17 +95,8 @@ func (b *receiptSetBlock) verifyOutcomes() (*crypto.MerkleSubset, error) {
 	for offset := range b.outcomes {
 		leaves[offset] = b.outcomes[offset].GetHash()
 	}
-	usedCount := 0
-	nodes, err := crypto.NewMerkleSubset(b.indexes, leaves, int(b.outcomeCount), func(int, int) (sibling types.Hash) {
-		if usedCount++; usedCount <= len(b.proof) {
-			sibling = b.proof[usedCount-1]
-		}
-		return sibling
-	})
-	if err != nil {
-		return nil, newInvalidError("height %d: %w", b.confirmation.GetHeight(), err)
-	}
-	if usedCount != len(b.proof) || nodes.GetRoot() != b.confirmation.NextContext.ResultsRoot {
+	nodes, isValid := verifyJointProof(b.indexes, leaves, int(b.outcomeCount), b.proof, b.confirmation.NextContext.ResultsRoot)
+	if !isValid {
 		return nil, newInvalidError("%d outcomes are not under the results root of height %d", len(b.outcomes), b.confirmation.GetHeight())
 	}
 	return nodes, nil
@@ -149,12 +140,19 @@ func (s *ReceiptSet) ExportReceipt(position types.Position) (*ProofFile, error) 
 // verifyBranches checks every certificate and outcome, and returns the branch of each block.
 func (s *ReceiptSet) verifyBranches(anchor *Anchor) (branches []*Branch, err error) {
 	for _, epoch := range s.epochs {
-		client, err := epoch.commitFile.Verify(anchor)
-		if err != nil {
-			return nil, err
+		if len(epoch.blocks) == 0 {
+			return nil, newInvalidError("the set has a commit proof without a block")
 		}
+		clients := map[*Anchor]*LightClient{}
 		for _, block := range epoch.blocks {
-			branch, err := block.verifyBranch(client, epoch.commitFile.GetHeight())
+			selected, err := anchor.selectAnchor(epoch.commitFile.ChainID, &block.confirmation.Header, block.confirmation)
+			if err == nil && clients[selected] == nil {
+				clients[selected], err = epoch.commitFile.verifyFromSelectedAnchor(selected)
+			}
+			if err != nil {
+				return nil, err
+			}
+			branch, err := block.verifyBranch(clients[selected], epoch.commitFile.GetHeight())
 			if err != nil {
 				return nil, err
 			}

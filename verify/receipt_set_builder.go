@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -34,10 +33,8 @@ type blockBuilder struct {
 	// outcomes holds the encoded outcomes by index.
 	outcomes map[int][]byte
 	// siblings holds the nodes of the outcomes' proofs.
-	siblings map[nodePosition]types.Hash
+	siblings siblingMap
 }
-
-type nodePosition struct{ depth, index uint32 }
 
 // AddReceipt adds the receipt of outcomes.Outcomes[offset], which lightClient has verified. A repeat changes nothing.
 func (b *ReceiptSetBuilder) AddReceipt(lightClient *LightClient, outcomes *OutcomeRange, offset int) error {
@@ -118,17 +115,12 @@ func (b *ReceiptSetBuilder) addOutcome(commitFile *ProofFile, confirmation *Conf
 	if block == nil {
 		block = &blockBuilder{
 			commitFile: commitFile, confirmation: confirmation, outcomeCount: proof.OutcomeCount,
-			outcomes: map[int][]byte{}, siblings: map[nodePosition]types.Hash{},
+			outcomes: map[int][]byte{}, siblings: siblingMap{},
 		}
 		b.blocks[confirmation.GetHeight()] = block
 	}
 	block.outcomes[int(proof.FirstIndex)] = outcome.AppendTo(nil)
-	hashes := proof.Hashes
-	crypto.ProveMerkleRange(int(proof.FirstIndex), 1, int(proof.OutcomeCount), func(depth, index int) (sibling types.Hash) {
-		sibling, hashes = hashes[0], hashes[1:]
-		block.siblings[nodePosition{uint32(depth), uint32(index)}] = sibling
-		return sibling
-	})
+	block.siblings.addPath(int(proof.FirstIndex), int(proof.OutcomeCount), proof.Hashes)
 	return nil
 }
 
@@ -199,12 +191,5 @@ func (b *blockBuilder) encode() []byte {
 	for _, index := range indexes {
 		buffer = codec.AppendBytes(binary.BigEndian.AppendUint32(buffer, uint32(index)), b.outcomes[index])
 	}
-	// Only the positions of the siblings matter here, so the leaves are zero. The indexes are verified ones.
-	var proof []byte
-	_, _ = crypto.NewMerkleSubset(indexes, make([]types.Hash, len(indexes)), int(b.outcomeCount), func(depth, index int) types.Hash {
-		sibling := b.siblings[nodePosition{uint32(depth), uint32(index)}]
-		proof = append(proof, sibling[:]...)
-		return sibling
-	})
-	return append(binary.AppendUvarint(buffer, uint64(len(proof)/crypto.HashSize)), proof...)
+	return appendHashList(buffer, b.siblings.buildJointProof(indexes, int(b.outcomeCount)))
 }

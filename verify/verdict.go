@@ -95,6 +95,8 @@ type Verdict struct {
 	Culprits     []Culprit    `json:"culprits"`
 	CulpritPower types.Power  `json:"culprit_power"`
 	TotalPower   types.Power  `json:"total_power"`
+	// Basis is set by CheckProofs, CompareProofs and an Audit, unless the result is Invalid or Untrusted.
+	Basis *Basis `json:"basis,omitempty"`
 	// IsFork is set if the statements are conflicting commit or confirm certificates.
 	IsFork bool `json:"is_fork,omitempty"`
 	// Reason is the rule that the statements break, or the cause of a failed check.

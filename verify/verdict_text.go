@@ -43,6 +43,9 @@ func (v Verdict) WriteText(writer io.Writer) error {
 			report.addLine("Payment %d:\t%s", index+1, payment.describe())
 		}
 	}
+	if v.Basis != nil {
+		report.addLine("Rests on:\t%s", v.Basis)
+	}
 	if v.FurtherProof != nil {
 		report.addLine("Further proof:\t%s", v.FurtherProof)
 	}

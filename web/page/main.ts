@@ -37,10 +37,10 @@ function showAnchor(anchor: SessionState["anchor"]): void {
     // A checkpoint's chain id does not show that it is recent, or of the real branch.
     const [source, hashName] =
       anchor.chainName === undefined
-        ? [`Checkpoint of epoch ${anchor.epoch}`, "validators hash"]
+        ? [`Checkpoint of epoch ${anchor.epoch}`, anchor.block ? `hash of block ${anchor.block.height}` : "validators hash"]
         : [`Genesis of ${anchor.chainName}`, "chain id"];
     description = `${source}, ${anchor.set.validators.length} validators. Compare its ${hashName} with a source that you trust:`;
-    hash = anchor.chainName === undefined ? anchor.set.hash : anchor.chainId;
+    hash = anchor.chainName === undefined ? (anchor.block?.hash ?? anchor.set.hash) : anchor.chainId;
   }
   getElement("anchor-name").textContent = anchor?.fileName ?? "No file yet";
   getElement("anchor-description").textContent = description;

@@ -3,6 +3,7 @@ import type { AuditReport, Fork, Verdict } from "../verifier/index.js";
 import { escapeInvisible } from "../verifier/json.js";
 import { findFurtherProof } from "../verifier/payments.js";
 import {
+  describeBasis,
   describeDispute,
   describeDoublePayment,
   describeFurtherProof,
@@ -95,6 +96,7 @@ function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLEl
       ["Files", String(files.length)],
       ...counts.filter(([, count]) => count > 0).map(([label, count]): Row => [label, String(count)]),
       ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => ["Settled amount", formatAmount(amount, asset)]),
+      describeBasis(report.basis),
     ]),
   );
   totals.id = "totals";

@@ -34,8 +34,8 @@ async function readBytes(content: Blob): Promise<Uint8Array> {
   return new Uint8Array(await content.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
 }
 
-function getAnchorIdentity({ chainId, epoch, epochLength, set }: Anchor): string {
-  return [chainId, epoch, epochLength, set.hash].join(" ");
+function getAnchorIdentity({ chainId, epoch, epochLength, set, block }: Anchor): string {
+  return [chainId, epoch, epochLength, set.hash, block?.hash, [...(block?.ancestors.keys() ?? [])]].join(" ");
 }
 
 interface AnchorFile {

@@ -59,7 +59,9 @@ function createMutation(name: string): Case {
   const original = random.drawElement(random.drawBoolean(85) ? authenticVectors : vectors);
   const inputs = [original.anchor, ...original.files];
   do {
-    const index = random.drawBoolean(4) ? 0 : 1 + random.drawInteger(original.files.length);
+    const index = random.drawBoolean(original.name.includes("/history-") ? 50 : 4)
+      ? 0
+      : 1 + random.drawInteger(original.files.length);
     inputs[index] = mutateFile(random, getElement(inputs, index), random.drawElement(random.drawElement(vectors).files));
   } while (random.drawBoolean(20));
   return { name: `${name} of ${original.name}`, anchor: getElement(inputs, 0), files: inputs.slice(1) };

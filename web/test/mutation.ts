@@ -72,6 +72,7 @@ const OPTIONAL_MEMBERS = [
   "wait",
   "account_proof",
   "confirm",
+  "block",
   "",
   "__proto__",
 ];

@@ -1,9 +1,11 @@
 /** Reading a trust anchor. */
 import { MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
 import { EpochChain } from "./certificates.js";
-import { hashGenesis } from "./encoding.js";
+import { hashBlock, hashGenesis } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { createAncestor } from "./history.js";
 import { parseJson, type Json } from "./json.js";
+import { computeJointRoot } from "./merkle.js";
 import { decodeCheckpoint, decodeGenesis, type Genesis } from "./schema.js";
 import { batchChecks } from "./signatures.js";
 import { checkPossession, createValidatorSet, type ProgressListener } from "./validators.js";
@@ -36,7 +38,30 @@ function verifyCheckpoint(value: Map<string, Json>, onProgress?: ProgressListene
     "the checkpoint's genesis and epoch proofs do not lead to its chain id, epoch and validators",
   );
   requireValid(epoch * epochLength < MAX_HEIGHT_OR_TIME, `epoch ${epoch} starts beyond height 2^53-1`);
-  return { chainId, epochLength, epoch, set, firms: [] };
+  const anchor = { chainId, epochLength, epoch, set, firms: [] };
+  if (!checkpoint.block) return anchor;
+  const { header, commit, ancestors, proof } = checkpoint.block;
+  const { statement } = new EpochChain(anchor, []).verifyCommit(header, commit);
+  const leaves = ancestors.map(
+    ({ height, context_hash, payload_hash }) => [height - 1n, hashBlock({ context_hash, value_hash: payload_hash })] as const,
+  );
+  requireValid(
+    leaves.length === 0
+      ? proof.length === 0
+      : computeJointRoot(leaves, statement.height - 1n, proof) === header.context.history_root,
+    "the checkpoint's ancestors are not under the history_root of its block",
+  );
+  const ancestorsByHeight = new Map([...ancestors, createAncestor(header)].map((ancestor) => [ancestor.height, ancestor]));
+  return {
+    ...anchor,
+    block: {
+      height: statement.height,
+      hash: hashBlock(statement),
+      time: header.payload.time,
+      ancestors: ancestorsByHeight,
+      genesisSet: origin.set,
+    },
+  };
 }
 
 /** Reads a genesis or checkpoint file, or throws a ProofError. */

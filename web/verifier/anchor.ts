@@ -1,5 +1,5 @@
 /** The trust anchor: a genesis file or a checkpoint. */
-import type { Firm } from "./schema.js";
+import type { Ancestor, Firm } from "./schema.js";
 import type { ValidatorSet } from "./validators.js";
 
 export const MAX_HEIGHT_OR_TIME = (1n << 53n) - 1n;
@@ -13,6 +13,17 @@ export interface Anchor {
   readonly set: ValidatorSet;
   /** Empty in a checkpoint. */
   readonly firms: readonly Firm[];
+  /** Only in a checkpoint that pins a block. */
+  readonly block?: PinnedBlock;
+}
+
+export interface PinnedBlock {
+  readonly height: bigint;
+  readonly hash: string;
+  readonly time: bigint;
+  /** By height, with the block itself. */
+  readonly ancestors: ReadonlyMap<bigint, Ancestor>;
+  readonly genesisSet: ValidatorSet;
 }
 
 export function isCutoff(anchor: Anchor, height: bigint): boolean {

@@ -4,10 +4,11 @@ import { isHandover, type VerifiedStatement } from "./certificates.js";
 import { isBetter, type Candidate } from "./comparison.js";
 import { getCutoffContext, judgeStatements } from "./evidence.js";
 import { checkFile } from "./files.js";
+import { getBasis } from "./history.js";
 import { findDoublePayments, findFurtherProof, groupByKey, type ProvenReceipt } from "./payments.js";
 import { STATEMENT_TYPES, type Statement } from "./schema.js";
 import type { ProgressListener } from "./validators.js";
-import { isProven, type DoublePayment, type FurtherProof, type Verdict } from "./verdict.js";
+import { isProven, type Basis, type DoublePayment, type FurtherProof, type Verdict } from "./verdict.js";
 
 const MAX_COMPARED_CERTIFICATES = 8;
 
@@ -27,6 +28,7 @@ interface Conflict {
 export interface AuditReport {
   file_count: number;
   verdict_counts: Partial<Record<Verdict["verdict"], number>>;
+  basis: Basis;
   status_counts: Record<string, number>;
   disputed_counts: Record<string, number>;
   settled_amounts: Record<string, string>;
@@ -173,6 +175,8 @@ export class Audit {
   private readonly files: AuditedFile[] = [];
   private readonly receipts: Required<ProvenReceipt>[] = [];
   private readonly certificates = new Map<string, Certificate>();
+  /** Whether the anchor's block covers every verified proof; undefined before the first. */
+  private isInHistory: boolean | undefined;
 
   constructor(private readonly anchor: Anchor) {}
 
@@ -181,6 +185,7 @@ export class Audit {
     const { verdict, proof, evidenceCertificates = [] } = checkFile(this.anchor, bytes, onProgress);
     const file = { index: this.files.length, name, verdict, evidenceCertificates };
     this.files.push(file);
+    if (proof) this.isInHistory = (this.isInHistory ?? true) && proof.isInHistory;
     if (verdict.outcome && proof?.receipt) this.receipts.push({ ...proof.receipt, file: name });
     for (const verified of proof ? [...proof.cutoffs, ...proof.blockCertificates] : []) {
       const { type, round, context_hash: contextHash, value_hash: valueHash } = verified.statement;
@@ -208,6 +213,7 @@ export class Audit {
     return {
       file_count: this.files.length,
       verdict_counts: countByKey(this.files, ({ verdict }) => verdict.verdict),
+      basis: getBasis(this.anchor, this.isInHistory ?? false),
       status_counts: countByKey(originals, (receipt) => (isDisputed(receipt) ? "disputed" : receipt.outcome.status)),
       disputed_counts: countByKey(originals.filter(isDisputed), ({ outcome }) => outcome.status),
       settled_amounts: sumSettledTransfers(originals.filter((receipt) => !isDisputed(receipt))),

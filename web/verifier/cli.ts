@@ -22,6 +22,7 @@ import {
 } from "./index.js";
 import { escapeInvisible } from "./json.js";
 import {
+  describeBasis,
   describeCulprit,
   describeDispute,
   describeDoublePayment,
@@ -83,6 +84,7 @@ function formatAuditReport(report: AuditReport): string {
     ...report.failures.map(({ file, verdict, reason = "" }) => `${file} is ${verdict}: ${reason}`),
     ...report.copies.map(({ file, original }) => `${file} is a copy of ${original}; its outcome counts once`),
     ...Object.entries(report.settled_amounts).map(([asset, amount]) => `Settled: ${formatAmount(amount, asset)}`),
+    describeBasis(report.basis).join(": "),
     ...(report.disputed_height ? [`FORK: ${describeDispute(report.disputed_height)}`] : []),
     ...report.forks.map(
       ({ height, files, evidence }) =>

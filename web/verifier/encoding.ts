@@ -155,7 +155,7 @@ function hashPayload(payload: Header["payload"]): string {
 }
 
 /** Returns the hash of the block that a proposal, prevote or precommit is for. */
-export function hashBlock(statement: Statement): string {
+export function hashBlock(statement: Pick<Statement, "context_hash" | "value_hash">): string {
   return hashTagged("block", statement.context_hash, statement.value_hash);
 }
 

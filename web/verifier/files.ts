@@ -4,6 +4,7 @@ import type { VerifiedStatement } from "./certificates.js";
 import { compareProofs } from "./comparison.js";
 import { labelErrors, ProofError, requireTrusted } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
+import { getBasis } from "./history.js";
 import { parseJson } from "./json.js";
 import { verifyProof, type VerifiedProof } from "./proofs.js";
 import { decodeProofFile, type ProofFile, type ProofKind } from "./schema.js";
@@ -42,7 +43,10 @@ export function checkFile(
   try {
     const file = decodeProofFile(parseJson(bytes), ["commit", "receipt", "account", "evidence"]);
     checkChainId(anchor, file);
-    if (file.kind === "evidence") return batchChecks(() => verifyEvidence(anchor, file, onProgress));
+    if (file.kind === "evidence") {
+      const checked = batchChecks(() => verifyEvidence(anchor, file, onProgress));
+      return { ...checked, verdict: { ...checked.verdict, basis: getBasis(anchor, false) } };
+    }
     const proof = batchChecks(() => verifyProof(anchor, file, onProgress));
     const isTimeValid = file.header.payload.time <= MAX_HEIGHT_OR_TIME;
     return {
@@ -65,7 +69,8 @@ function verifyTwoFiles(anchor: Anchor, files: [Uint8Array, Uint8Array]): Verdic
     checkChainId(anchor, proof);
     return batchChecks(() => verifyProof(anchor, proof));
   });
-  return compareProofs(anchor, ...verified);
+  const isInHistory = verified.every((proof) => proof.isInHistory);
+  return { ...compareProofs(anchor, ...verified), basis: getBasis(anchor, isInHistory) };
 }
 
 /** Returns the verdict for one proof or evidence file, or for two proofs. Bad input is a verdict, not an exception. */

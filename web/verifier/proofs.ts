@@ -3,6 +3,7 @@ import type { Anchor } from "./anchor.js";
 import { EpochChain, type VerifiedStatement } from "./certificates.js";
 import { createConfirm, createPrecommit, hashAccount, hashBlock, hashContext, hashOutcome, hashState } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { checkHistory, getBasis } from "./history.js";
 import { computeMerkleRoot } from "./merkle.js";
 import type { ProvenReceipt } from "./payments.js";
 import { findConfirmation, isIdentifier, MAX_REFERENCE_BYTES, type Outcome, type ProofFile } from "./schema.js";
@@ -14,6 +15,7 @@ const MAX_GROUP_SIZE = 4096n;
 
 export interface VerifiedProof {
   readonly verdict: Verdict;
+  readonly isInHistory: boolean;
   readonly cutoffs: readonly VerifiedStatement[];
   /** The commit certificate, then the confirm certificate or the successor's commit if the file has one. */
   readonly blockCertificates: readonly VerifiedStatement[];
@@ -73,9 +75,10 @@ export function verifyProof(
   onProgress?: ProgressListener,
 ): VerifiedProof {
   const { context, payload } = file.header;
-  const chain = new EpochChain(anchor, file.epoch_proofs, onProgress);
-  const blockHash = hashBlock(createPrecommit(file.header, file.commit.round));
   const confirmation = findConfirmation(file);
+  const { start, isInHistory } = checkHistory(anchor, file.header, confirmation?.next_context);
+  const chain = new EpochChain(start, file.epoch_proofs, onProgress);
+  const blockHash = hashBlock(createPrecommit(file.header, file.commit.round));
   if (confirmation) {
     const next = confirmation.next_context;
     const isNext = next.height === context.height + 1n && next.parent_hash === blockHash && next.parent_time === payload.time;
@@ -95,6 +98,7 @@ export function verifyProof(
   const verdict = createVerdict("valid", {
     height: context.height,
     total_power: commit.set.totalPower,
+    basis: getBasis(anchor, isInHistory),
     block: {
       hash: blockHash,
       time: payload.time,
@@ -112,5 +116,5 @@ export function verifyProof(
       outcome: verdict.outcome,
     };
   const blockCertificates = [commit, confirm, successor].filter((certificate) => certificate !== undefined);
-  return { verdict, cutoffs: chain.cutoffs, blockCertificates, receipt };
+  return { verdict, isInHistory, cutoffs: chain.cutoffs, blockCertificates, receipt };
 }

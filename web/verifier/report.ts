@@ -3,7 +3,7 @@ import { splitAsset } from "./encoding.js";
 import { escapeInvisible } from "./json.js";
 import type { SignedStatement } from "./schema.js";
 import { sumPower } from "./validators.js";
-import type { Culprit, DoublePayment, FurtherProof, Payment, ProvenOutcome, Verdict } from "./verdict.js";
+import type { Basis, Culprit, DoublePayment, FurtherProof, Payment, ProvenOutcome, Verdict } from "./verdict.js";
 
 export type Row = [label: string, value: string];
 
@@ -129,6 +129,16 @@ export function describeFurtherProof({ height, branch_height: branchHeight }: Fu
   ];
 }
 
+export function describeBasis({ kind, epoch, height, time }: Basis): Row {
+  const checkpoint = `the checkpoint of ${height === undefined || time === undefined ? `epoch ${epoch}` : `height ${height} at ${formatTime(time)}`}`;
+  const descriptions = {
+    genesis: "The genesis alone, so on every quorum since then, retired ones too. A recent checkpoint excludes those.",
+    checkpoint_validators: `The validators of ${checkpoint}, and their successors.`,
+    checkpoint_history: `The history of ${checkpoint}, which no validator key can alter.`,
+  };
+  return ["Rests on", descriptions[kind]];
+}
+
 export function describeDispute(disputedHeight: bigint): string {
   return `The chain forked at or below height ${disputedHeight}. Nothing from that height on is final, or counted as settled.`;
 }
@@ -168,6 +178,7 @@ export function listFacts(verdict: Verdict): Row[] {
   }
   if (verdict.double_payment) rows.push(...describeDoublePayment(verdict.double_payment));
   if (verdict.further_proof) rows.push(describeFurtherProof(verdict.further_proof));
+  if (verdict.basis) rows.push(describeBasis(verdict.basis));
   return rows;
 }
 

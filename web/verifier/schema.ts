@@ -282,6 +282,7 @@ function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
   return { format: createEnumDecoder(["zuvaro-proof"]), version: fileVersion, kind: createEnumDecoder([kind]), chain_id: hash };
 }
 
+const ancestor = createObjectDecoder({ height: u64, context_hash: hash, payload_hash: hash });
 const checkpoint = createObjectDecoder({
   ...createEnvelopeMembers("checkpoint"),
   genesis: decodeGenesis,
@@ -289,6 +290,9 @@ const checkpoint = createObjectDecoder({
   epoch_length: u64,
   epoch: u64,
   validators,
+  block: createOptionalDecoder(
+    createObjectDecoder({ header, commit, ancestors: createArrayDecoder(ancestor), proof: createArrayDecoder(hash) }),
+  ),
 });
 
 const commitMembers = { epoch_proofs: epochProofs, header, commit };
@@ -358,26 +362,25 @@ export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: read
     !confirmation || !confirmation.confirm !== !confirmation.successor,
     "the proof needs exactly one of the members confirm and successor",
   );
-  checkVersions(file, listContexts(file), confirmation?.successor !== undefined);
+  checkVersions(file, listContexts(file), confirmation?.successor ? 3n : 1n);
   return file as ProofFile<Kind>;
 }
 
 export function decodeCheckpoint(value: Json) {
   const file = checkpoint(value, "checkpoint");
   const contexts = file.epoch_proofs.map((proof) => proof.header.context);
-  checkVersions(file, contexts, false);
+  checkVersions(file, [...contexts, file.block?.header.context], file.block ? 4n : 1n);
   return file;
 }
 
-function checkVersions(file: { kind: string; version: bigint }, contexts: (Context | undefined)[], hasSuccessor: boolean): void {
+function checkVersions(file: { kind: string; version: bigint }, contexts: (Context | undefined)[], minVersion: bigint): void {
   requireValid(
     contexts.every(
       (context) => context?.validators_epoch === undefined || (context.version !== undefined && context.validators_epoch > 0n),
     ),
     "validators_epoch is 0, or is in a context of version 1",
   );
-  const hasVersion = (version: bigint) => contexts.some((context) => context?.version === version);
-  const requiredVersion = hasVersion(4n) ? 4n : hasSuccessor ? 3n : hasVersion(2n) ? 2n : 1n;
+  const requiredVersion = contexts.map((context) => context?.version ?? 1n).reduce((a, b) => (a > b ? a : b), minVersion);
   requireValid(
     file.version === requiredVersion,
     `${file.kind}.version is ${file.version}, but its content requires ${requiredVersion}`,
@@ -386,6 +389,7 @@ function checkVersions(file: { kind: string; version: bigint }, contexts: (Conte
 
 export type Validator = ReturnType<typeof validator>;
 export type ValidatorChanges = ReturnType<typeof validatorChanges>;
+export type Ancestor = ReturnType<typeof ancestor>;
 export type Firm = ReturnType<typeof firm>;
 export type Genesis = ReturnType<typeof genesis>;
 export type Context = ReturnType<typeof context>;

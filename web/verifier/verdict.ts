@@ -40,6 +40,15 @@ export interface FurtherProof {
   branch_height: bigint;
 }
 
+/** What a verdict rests on. The last three members are those of a checkpoint's block. */
+export interface Basis {
+  kind: "genesis" | "checkpoint_validators" | "checkpoint_history";
+  epoch: bigint;
+  height: bigint | undefined;
+  block_hash: string | undefined;
+  time: bigint | undefined;
+}
+
 export interface Verdict {
   verdict:
     | "valid"
@@ -55,6 +64,8 @@ export interface Verdict {
   culprits: Culprit[];
   culprit_power: bigint;
   total_power: bigint;
+  /** Absent for `invalid` and `untrusted`. */
+  basis?: Basis;
   reason?: string;
   statements?: [SignedStatement, SignedStatement];
   is_fork?: true | undefined;

@@ -247,3 +247,15 @@ func (c *Chain) ProveHistory(height, contextHeight types.Height) *verify.History
 	}
 	return &verify.HistoryProof{Height: height, BlockHash: hashes[height-1], Path: crypto.NewMerkleTree(hashes).ProveRange(int(height-1), 1)}
 }
+
+// NewCheckpoint returns the checkpoint that pins the block of height, with the ancestors of ancestorHeights.
+func (c *Chain) NewCheckpoint(height types.Height, ancestorHeights ...types.Height) *verify.Checkpoint {
+	file := c.NewCommitFile(height)
+	lightClient := mustSucceed(file.Verify(mustSucceed(verify.NewGenesisAnchor(c.Genesis, types.BLSScheme{}))))
+	checkpoint := mustSucceed(lightClient.ExportCheckpoint(c.Genesis, &file.CommitProof))
+	for _, ancestorHeight := range ancestorHeights {
+		ancestor := verify.NewAncestor(&c.Blocks[ancestorHeight-1].Header)
+		mustSucceed(ancestor, checkpoint.Block.AddAncestors([]verify.Ancestor{ancestor}, [][]types.Hash{c.ProveHistory(ancestorHeight, height).Path}))
+	}
+	return checkpoint
+}

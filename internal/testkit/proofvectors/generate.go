@@ -72,6 +72,7 @@ func Generate() map[string][]byte {
 	g.addEpochCases()
 	g.addSyntaxCases()
 	g.addSkippedEpochCases()
+	g.addHistoryCases()
 	protocol2Encodings := g.addProtocol2Cases()
 	g.addProtocol3Cases()
 	protocol4Encodings := g.addProtocol4Cases()

@@ -18,7 +18,8 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE (PROOF [PROOF2] | SET | DIR)",
 		Short: "Check a receipt, a commit proof or evidence, offline",
-		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
+		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone,
+or against a checkpoint, which also excludes proofs by retired validators. The verdict says what it rests on.
 Given two receipts, commit proofs or balance proofs, it builds and checks the evidence between them. Two receipts that
 settle one reference twice get the verdict double_payment, with no validator named.
 Given a receipt set, it checks every receipt in it. Given a directory, it checks each .json and
