@@ -1,12 +1,11 @@
 package archive
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
 func TestVerifyFindsThatAnArchiveWasRolledBack(t *testing.T) {
@@ -19,9 +18,9 @@ func TestVerifyFindsThatAnArchiveWasRolledBack(t *testing.T) {
 
 	_, err := Verify(t.Context(), olderCopy, VerifyOptions{ToHeight: latest.LastHeight})
 	requireInvalidHeight(t, err, 11)
-	var violation error
-	if report, err := Verify(t.Context(), olderCopy, VerifyOptions{}); err == nil {
-		violation = fmt.Errorf("a copy that ends at height %d is valid, although the archive had reached %d", report.LastHeight, latest.LastHeight)
+	older := chaintest.Must(Verify(t.Context(), olderCopy, VerifyOptions{}))
+	segmentDuration := time.Duration(testSettings.SegmentHeights*olderCopy.Genesis.Parameters.BlockIntervalMs) * time.Millisecond
+	if older.LastBlockTime != n.heights[older.LastHeight].Header.Payload.Time || older.MaxExpectedAge != time.Hour+2*segmentDuration {
+		t.Errorf("the older copy has the report %+v, expected the time of its last block and an age of an hour and two segments", older)
 	}
-	knownissue.ExpectFailure(t, "archive-rollback-passes-verify", violation)
 }

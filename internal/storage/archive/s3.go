@@ -142,7 +142,10 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory string) (names []s
 
 var errS3ReadTimeout = fmt.Errorf("the read has received less than %d bytes in %v", readChunkBytes, s3ReadTimeout)
 
-// s3Object makes one request for each read, which fails unless it gets the version that was opened.
+// errInterruptedBody marks the failure of a response after its headers. The S3 client repeats a request only up to those.
+var errInterruptedBody = errors.New("the response was interrupted")
+
+// s3Object makes one request for each read, unless that is interrupted. A read fails unless it gets the version that was opened.
 type s3Object struct {
 	ctx       context.Context
 	bucket    *s3Bucket
@@ -151,42 +154,79 @@ type s3Object struct {
 	size      int64
 }
 
+// ReadAt resumes an interrupted response, until s3AttemptCount in a row have added no chunk.
 func (o *s3Object) ReadAt(buffer []byte, offset int64) (int, error) {
-	if len(buffer) == 0 {
-		return 0, nil
-	}
-	ctx, cancel := context.WithCancelCause(o.ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(s3ReadTimeout, func() { cancel(errS3ReadTimeout) })
-	defer timer.Stop()
-	var options minio.GetObjectOptions
-	isWhole := int64(len(buffer)) == o.size
-	if !isWhole {
-		if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
-			return 0, err
+	for readCount, failureCount := 0, 0; readCount < len(buffer); {
+		count, err := o.readResponse(buffer[readCount:], offset+int64(readCount))
+		if readCount += count; count > 0 {
+			failureCount = 0
 		}
-	}
-	body, info, _, err := o.bucket.client.GetObject(ctx, o.bucket.name, o.key, options)
-	if err == nil {
-		defer body.Close()
-		if info.ETag != o.entityTag || (isWhole && info.Size >= 0 && info.Size != o.size) {
-			return 0, errObjectReplaced
+		if failureCount++; err != nil && (failureCount == s3AttemptCount || !errors.Is(err, errInterruptedBody)) {
+			return 0, fmt.Errorf("S3 bucket %s: %w", o.bucket.name, err)
 		}
-		for chunk := range slices.Chunk(buffer, readChunkBytes) {
-			if _, err = io.ReadFull(body, chunk); err != nil {
-				break
-			}
-			timer.Reset(s3ReadTimeout)
-		}
-	}
-	if err != nil {
-		// markReadError ignores context.Canceled and io.EOF, but these two cases are failures of the storage.
-		if errors.Is(context.Cause(ctx), errS3ReadTimeout) {
-			err = errS3ReadTimeout
-		} else if body != nil && errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
-		return 0, fmt.Errorf("S3 bucket %s: %w", o.bucket.name, err)
 	}
 	return len(buffer), nil
+}
+
+// readResponse makes one request, and returns the size of the whole chunks that it has read into buffer.
+func (o *s3Object) readResponse(buffer []byte, offset int64) (count int, err error) {
+	ctx, cancel := context.WithCancelCause(o.ctx)
+	timer := time.AfterFunc(s3ReadTimeout, func() { cancel(errS3ReadTimeout) })
+	defer func() {
+		// markReadError ignores context.Canceled, but this is a failure of the storage.
+		if err != nil && errors.Is(context.Cause(ctx), errS3ReadTimeout) {
+			err = errS3ReadTimeout
+		}
+		timer.Stop()
+		cancel(nil)
+	}()
+	body, bodyOffset, err := o.openRange(ctx, offset, int64(len(buffer)))
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	for count < len(buffer) {
+		chunk, skippedCount := buffer[count:min(count+readChunkBytes, len(buffer))], min(offset-bodyOffset, readChunkBytes)
+		if skippedCount > 0 {
+			_, err = io.CopyN(io.Discard, body, skippedCount)
+			chunk = nil
+		} else {
+			_, err = io.ReadFull(body, chunk)
+		}
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF // markReadError ignores io.EOF too.
+		}
+		if err != nil {
+			return count, fmt.Errorf("%w: %w", errInterruptedBody, err)
+		}
+		count, bodyOffset = count+len(chunk), bodyOffset+skippedCount
+		timer.Reset(s3ReadTimeout)
+	}
+	return count, nil
+}
+
+// openRange returns a body that starts at bodyOffset of the object, which is 0 if the server ignores the Range header, as HTTP permits.
+func (o *s3Object) openRange(ctx context.Context, offset, length int64) (body io.ReadCloser, bodyOffset int64, err error) {
+	var options minio.GetObjectOptions
+	if length != o.size {
+		if err := options.SetRange(offset, offset+length-1); err != nil {
+			return nil, 0, err
+		}
+	}
+	body, info, header, err := o.bucket.client.GetObject(ctx, o.bucket.name, o.key, options)
+	if err != nil {
+		return nil, 0, err
+	}
+	switch contentRange := header.Get("Content-Range"); {
+	case info.ETag != o.entityTag || (contentRange == "" && info.Size >= 0 && info.Size != o.size):
+		err = errObjectReplaced
+	case contentRange == "":
+		return body, 0, nil
+	case strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)):
+		return body, offset, nil
+	default:
+		err = fmt.Errorf("the response has Content-Range %.60q, expected offset %d", contentRange, offset)
+	}
+	body.Close()
+	return nil, 0, err
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -18,6 +19,9 @@ import (
 
 // maxPendingFrames bounds the frames that are decoded ahead of execution.
 const maxPendingFrames = 8
+
+// maxUploadDelay is the part of Report.MaxExpectedAge for the upload of a segment and a restart of its node.
+const maxUploadDelay = time.Hour
 
 // Source is an archive with the trusted genesis of its chain.
 type Source struct {
@@ -81,8 +85,10 @@ type Report struct {
 	SnapshotCount int          `json:"snapshot_count"`
 	// LastBlockHash identifies the verified branch.
 	LastBlockHash types.Hash `json:"last_block_hash"`
-	// LastBlockTime is the time of block LastHeight. An archive that was rolled back is valid, but old.
+	// LastBlockTime is the time of block LastHeight, or of the genesis. An archive that was rolled back is intact, but old.
 	LastBlockTime types.Time `json:"last_block_time"`
+	// MaxExpectedAge bounds the age of the last block of an archive that keeps up with a running chain.
+	MaxExpectedAge time.Duration `json:"-"`
 	// ArchivedHeight is the last height that the manifest lists.
 	ArchivedHeight types.Height `json:"archived_height"`
 	// InvalidEvidenceHeights lists the blocks that a quorum certified with evidence whose signatures do not verify.
@@ -111,6 +117,9 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err := v.replayFrames(ctx); err != nil {
 		return v.report, err
 	}
+	view := v.state.GetView()
+	segmentDuration := time.Duration(opened.manifest.SegmentHeights*view.Parameters.BlockIntervalMs) * time.Millisecond
+	v.report.LastBlockTime, v.report.MaxExpectedAge = view.Context.ParentTime, 2*segmentDuration+maxUploadDelay
 	if options.ToHeight > 0 {
 		return v.report, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ func openArchiveSource(settings archive.Settings, genesisPath string) (archive.S
 
 // archiveVerdict is the output of "archive verify".
 type archiveVerdict struct {
-	// Verdict is valid or invalid.
+	// Verdict is valid, invalid or stale.
 	Verdict string `json:"verdict"`
 	archive.Report
 	// AgeSeconds is the time since block LastHeight.
@@ -64,7 +65,8 @@ every checksum, certificate and batch signature, and the state and results after
 The S3 keys are the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 
 Exit status 0: valid.
-Exit status 1: invalid; the output names the first bad height and its object.
+Exit status 1: invalid, and the output names the first bad height and its object; or stale: intact, but it ends
+too long ago, as after a rollback. For the archive of a chain that has stopped, give its last height with --to-height.
 Exit status 2: usage error, or the storage could not be read.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -72,6 +74,9 @@ Exit status 2: usage error, or the storage could not be read.`,
 			source, err := openArchiveSource(settings, genesisPath)
 			if err != nil {
 				return newUsageError(err)
+			}
+			if maxAge < 0 {
+				return newUsageError(fmt.Errorf("--max-age %v is negative", maxAge))
 			}
 			if toHeight > 0 && fromHeight > toHeight {
 				return newUsageError(fmt.Errorf("--from-height %d is above --to-height %d", fromHeight, toHeight))
@@ -82,6 +87,9 @@ Exit status 2: usage error, or the storage could not be read.`,
 			if err != nil && !errors.Is(err, archive.ErrInvalid) {
 				return newUsageError(err)
 			}
+			if toHeight == 0 && !command.Flags().Changed("max-age") {
+				maxAge = report.MaxExpectedAge
+			}
 			return printArchiveVerdict(command, report, err, maxAge, isJSON)
 		},
 	}
@@ -89,7 +97,7 @@ Exit status 2: usage error, or the storage could not be read.`,
 	flags := command.Flags()
 	flags.Uint64Var(&fromHeight, "from-height", 0, "start at the newest archived snapshot below `HEIGHT` instead of the genesis")
 	flags.Uint64Var(&toHeight, "to-height", 0, "stop at `HEIGHT`, which the archive must reach")
-	flags.DurationVar(&maxAge, "max-age", 0, "fail if the last verified block is older than `DURATION`")
+	flags.DurationVar(&maxAge, "max-age", 0, "fail if the last verified block is older than `DURATION`; 0 accepts any age (default without --to-height: an hour plus two segments)")
 	flags.StringVar(&settings.S3Endpoint, "s3-endpoint", "", "`URL` of the S3 service")
 	flags.StringVar(&settings.S3Region, "s3-region", "", "S3 `REGION` (default us-east-1)")
 	flags.BoolVar(&isJSON, "json", false, "print the verdict as JSON")
@@ -122,11 +130,12 @@ func printArchiveVerdict(command *cobra.Command, report archive.Report, problem 
 	if heights := report.InvalidEvidenceHeights; len(heights) > 0 {
 		text += fmt.Sprintf("\nINVALID EVIDENCE ALARM: the blocks %v hold evidence whose signatures do not verify, so their convictions are false.", heights)
 	}
-	if problem == nil && maxAge > 0 && (report.LastHeight == 0 || time.Since(report.LastBlockTime.ToTime()) > maxAge) {
-		problem = fmt.Errorf("the last verified height, %d, is older than --max-age %v", report.LastHeight, maxAge)
-	}
 	if problem != nil {
 		verdict.Verdict, verdict.Problem, text = "invalid", problem.Error(), "invalid: "+problem.Error()
+	} else if maxAge > 0 && time.Since(report.LastBlockTime.ToTime()) > maxAge {
+		problem = fmt.Errorf("the last verified height, %d, is older than --max-age %v; if the chain has stopped, give the height that the archive must reach with --to-height, or --max-age 0",
+			report.LastHeight, maxAge)
+		verdict.Verdict, verdict.Problem, text = "stale", problem.Error(), "stale: "+problem.Error()+"\nIntact"+strings.TrimPrefix(text, "valid")
 	}
 	if failure, hasHeight := errors.AsType[*archive.HeightError](problem); hasHeight {
 		verdict.FirstBadHeight = failure.Height

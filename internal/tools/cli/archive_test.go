@@ -13,7 +13,7 @@ import (
 
 func TestArchiveVerdictStatesTheLastHeightAndItsAge(t *testing.T) {
 	report := archive.Report{FirstHeight: 1, LastHeight: 20, ArchivedHeight: 20, LastBlockTime: types.NewTime(time.Now().Add(-49 * time.Hour))}
-	for maxAge, expected := range map[time.Duration]string{0: "ends at height 20", 50 * time.Hour: ", 49h0m", 48 * time.Hour: "invalid: "} {
+	for maxAge, expected := range map[time.Duration]string{0: "ends at height 20", 50 * time.Hour: ", 49h0m", 48 * time.Hour: "stale: "} {
 		var output strings.Builder
 		command := new(cobra.Command)
 		command.SetOut(&output)
