@@ -29,7 +29,7 @@ func (n *fakeNode) GetHistoryProofs(_ context.Context, request *connect.Request[
 
 func TestCheckpointIsExtendedByOneHonestNodeAmongFaultyOnes(t *testing.T) {
 	t.Parallel()
-	f := newAgedFixture(t)
+	f := newFixture(t, longWindow)
 	honest := f.nodes[0].getView()
 	otherBranch := honest.Clone()
 	height := honest.AppendBlock(proofchain.NewOutcome("INV-1", 1)).GetHeight()

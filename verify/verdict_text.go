@@ -16,6 +16,9 @@ import (
 func (v Verdict) WriteText(writer io.Writer) error {
 	report := textReport{table: tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0), totalPower: v.TotalPower}
 	report.addLine("Verdict:\t%s", v.Result)
+	if v.Basis != nil {
+		report.addLine("Rests on:\t%s", v.Basis)
+	}
 	if v.Class != "" {
 		report.addLine("Class:\t%s", v.Class)
 	}
@@ -42,9 +45,6 @@ func (v Verdict) WriteText(writer io.Writer) error {
 		for index, payment := range v.DoublePayment.Payments {
 			report.addLine("Payment %d:\t%s", index+1, payment.describe())
 		}
-	}
-	if v.Basis != nil {
-		report.addLine("Rests on:\t%s", v.Basis)
 	}
 	if v.FurtherProof != nil {
 		report.addLine("Further proof:\t%s", v.FurtherProof)

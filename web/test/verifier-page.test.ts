@@ -194,13 +194,13 @@ void test("no receipt of a double payment is green, not even a copy or an opened
 void test("conflicts at several heights are one fork, which disputes every later receipt and keeps its status", async () => {
   await page.goto(PAGE_URL);
   await addVectors("evidence/genesis.json", "evidence/fork_unattributed/amnesia.json");
-  await addPayments("fork-at-3", "refused-at-4", "paid-at-5");
+  await addPayments("fork-at-3", "paid-at-5", "refused-at-4");
   const text = await waitForResult("Conflict proven: 1 fork, 2 evidence files");
   assert.match(text, /forked at or below height 2[^]*Fork at height 2[^]*Further conflict at height 3/);
   assert.doesNotMatch(text, /Settled amount|Status settled/);
   assert.deepEqual((await listFileRows()).slice(2), [
-    "bad | refused-at-4.json | Disputed: duplicate_reference on its branch. Part of a fork",
     "bad | paid-at-5.json | Disputed: settled on its branch",
+    "bad | refused-at-4.json | Disputed: duplicate_reference on its branch. Part of a fork",
   ]);
   await page.locator(".file").getByText("refused-at-4.json").click();
   await waitForResult("Disputed: duplicate_reference");

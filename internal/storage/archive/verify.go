@@ -12,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -102,7 +103,10 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err != nil {
 		return Report{}, err
 	}
-	v := &verifier{openArchive: opened, options: options, report: Report{TargetHeight: opened.manifest.LastHeight, ArchivedHeight: opened.manifest.LastHeight}}
+	v := &verifier{
+		openArchive: opened, options: options, signatures: signatures.NewVerifier(opened.manifest.ChainID),
+		report: Report{TargetHeight: opened.manifest.LastHeight, ArchivedHeight: opened.manifest.LastHeight},
+	}
 	if required := max(options.FromHeight, options.ToHeight); required > opened.manifest.LastHeight {
 		return v.report, &HeightError{
 			Height: opened.manifest.LastHeight + 1, Object: manifestName, Cause: fmt.Errorf("%w: it ends before height %d", ErrInvalid, required),
@@ -128,9 +132,10 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 
 type verifier struct {
 	*openArchive
-	options VerifyOptions
-	state   *chain.State
-	report  Report
+	options    VerifyOptions
+	signatures *signatures.Verifier
+	state      *chain.State
+	report     Report
 }
 
 func (v *verifier) loadFirstState(ctx context.Context) (err error) {
@@ -248,12 +253,12 @@ func (v *verifier) checkSignatures(archived *entry) (*types.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	var batches []*types.Batch
+	var bundles []*types.Bundle
 	for _, slice := range block.Slices {
-		batches = append(batches, slice.Batches...)
+		bundles = append(bundles, slice.Bundles...)
 	}
-	if invalidIndexes := types.VerifyBatches(v.manifest.ChainID, batches); len(invalidIndexes) > 0 {
-		return nil, fmt.Errorf("batch %s has an invalid signature", batches[invalidIndexes[0]].ID)
+	if invalidIndexes := v.signatures.VerifyBundles(bundles); len(invalidIndexes) > 0 {
+		return nil, fmt.Errorf("the bundle of batch %s has an invalid signature", bundles[invalidIndexes[0]].Batches[0].ID)
 	}
 	return block, nil
 }

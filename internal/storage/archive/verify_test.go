@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -29,7 +30,7 @@ func TestVerifySelectsHeights(t *testing.T) {
 		expected := Report{
 			FirstHeight: test.expectedFirst, LastHeight: test.expectedLast, TargetHeight: test.expectedLast,
 			SnapshotCount: test.expectedSnapshotCount, LastBlockHash: n.heights[test.expectedLast].Header.GetHash(),
-			LastBlockTime: n.heights[test.expectedLast].Header.Payload.Time, ArchivedHeight: 40,
+			LastBlockTime: n.heights[test.expectedLast].Header.Payload.Time, ArchivedHeight: 40, MaxExpectedAge: time.Hour + 20*time.Second,
 		}
 		for height := test.expectedFirst; height <= test.expectedLast; height++ {
 			expected.TransferCount += uint64(height % 3 * 3)

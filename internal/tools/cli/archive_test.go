@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,4 +23,24 @@ func TestArchiveVerdictStatesTheLastHeightAndItsAge(t *testing.T) {
 			t.Errorf("--max-age %v gives %v and %q, expected %q", maxAge, err, output.String(), expected)
 		}
 	}
+}
+
+func TestArchiveVerifyByDefaultRefusesAnArchiveThatEndsAnHourAndTwoSegmentsAgo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const home = "../../testkit/processtest/testdata/formats/0.3.0/home/"
+		expectVerdict := func(expected string, flags ...string) (verdict archiveVerdict) {
+			var output strings.Builder
+			exitCode := Run(t.Context(), append([]string{"archive", "verify", "--json", "--genesis", home + "genesis.json", home + "archive"}, flags...), &output, &output)
+			if err := json.Unmarshal([]byte(output.String()), &verdict); err != nil || verdict.Verdict != expected || (exitCode == 0) != (expected == "valid") {
+				t.Fatalf("flags %q give exit code %d and %s, expected %s", flags, exitCode, output.String(), expected)
+			}
+			return verdict
+		}
+		time.Sleep(time.Until(expectVerdict("valid").LastBlockTime.ToTime()) + time.Hour)
+		expectVerdict("valid")
+		time.Sleep(time.Minute)
+		expectVerdict("stale")
+		expectVerdict("valid", "--max-age", "0")
+		expectVerdict("valid", "--to-height", "20")
+	})
 }

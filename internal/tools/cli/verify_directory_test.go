@@ -71,7 +71,7 @@ func TestVerifyReportsDoublePaymentsCopiesAndForksAcrossHeights(t *testing.T) {
 		{[]string{"paid-at-2", "paid-at-5"}, false, 0, `double_payment[^$]*reference "INV-1" of firm00[^$]*height 5, index 0\nFurther proof: +get a receipt of height 2 or a commit proof of height 3 .*\n$`},
 		{[]string{"paid-at-2", "refused-at-4"}, false, 1, `undetermined[^$]*Further proof: .* source of the proof of height 4`},
 		{[]string{"paid-at-2", "paid-at-5"}, true, 1, `DOUBLE PAYMENT: reference "INV-1" of firm00\n +"paid-at-2.json": 1.00 USD [^$]*Further proof`},
-		{[]string{"paid-at-2", "paid-at-2-copy"}, true, 0, `Status settled: 1\n.* is a copy of .*\nSettled: 1.00 USD\n$`},
+		{[]string{"paid-at-2", "paid-at-2-copy"}, true, 0, `Status settled: 1\n.* is a copy of .*\nSettled: 1.00 USD\nRests on: the genesis alone.*\n$`},
 		{[]string{"paid-at-3", "other-branch-commit-at-4"}, true, 1, `FORK: the chain forked at or below height 3;.*\n  "paid-at-3.json" and "other-branch-commit-at-4.json" conflict at height 3 \(lunatic, 7 validators named\)`},
 	} {
 		directory := t.TempDir()
