@@ -104,11 +104,11 @@ func (c *complaintCollector) isProposerExcused() bool {
 		return false
 	}
 	// The proposer of a shortened round may still use the longer round trip.
-	return c.timer.isShortened || c.getNow() < c.timer.saturatedUntil
+	return c.timer.isShortened || c.timer.isSaturated()
 }
 
 func (c *complaintCollector) handleOmission(header *types.Header) {
-	if !c.guard.isVoting() || header.Context.ValidatorsHash != c.view.Context.ValidatorsHash {
+	if !c.guard.isVoting() || c.timer.isSaturated() || header.Context.ValidatorsHash != c.view.Context.ValidatorsHash {
 		return
 	}
 	accused := turn{header.Context.Height, c.getFirm(int(header.Payload.Proposer))}

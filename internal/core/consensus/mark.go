@@ -1,7 +1,5 @@
 package consensus
 
-import ()
-
 // SaveMark syncs Record to the signer mark, which is stored apart from the data directory. It follows the SaveState of
 // Record, so a power loss never leaves the mark above the record.
 type SaveMark struct{ Record *VotingState }

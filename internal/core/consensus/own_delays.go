@@ -40,3 +40,5 @@ func (t *roundTimer) handleSchedulingDelay(delay time.Duration) {
 		t.saturatedUntil = t.getNow() + saturationPeriod
 	}
 }
+
+func (t *roundTimer) isSaturated() bool { return t.getNow() < t.saturatedUntil }

@@ -15,7 +15,7 @@ const (
 	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
 	// chain takes about this long to record who is absent.
 	lookaheadPeriod = 30 * time.Second
-	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number after the filtered rounds.
+	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number if none of them is filtered.
 	lookaheadRounds, lateLookaheadRounds = 2, 8
 	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
 	maxProbeAge = 3 * time.Second
@@ -101,7 +101,7 @@ func (p *prober) sendProbeIfDue(now time.Duration) {
 // probeComingProposers lets the waits for several stopped proposers overlap.
 func (p *prober) probeComingProposers() {
 	lastRound := p.round.number + lookaheadRounds
-	if p.round.number >= schedule.FirstUnfilteredRound {
+	if p.round.number+1 >= schedule.FirstUnfilteredRound {
 		lastRound = p.round.number + lateLookaheadRounds
 	}
 	for round := p.round.number + 1; round <= lastRound; round++ {

@@ -55,7 +55,7 @@ func (r *proposerRole) isProposing() bool { return r.state != nil }
 // getCutTime returns when this node cuts its block of the round that it enters. After a parent from the future each validator
 // waits an interval from its own entry into the height, which the others have done if this node starts in a later round.
 func (r *proposerRole) getCutTime() time.Duration {
-	isParentFromFuture := r.view.Context.ParentTime >= r.config.Clock.GetWallTime()
+	isParentFromFuture := r.view.Context.ParentTime > r.config.Clock.GetWallTime()
 	if now := r.getNow(); r.round.number > 0 && isParentFromFuture && now < r.height.enteredAt+lagDelay {
 		return min(r.timer.dueAt, max(now, r.timer.pacer.tokenAt))
 	}

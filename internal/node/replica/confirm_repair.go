@@ -117,7 +117,7 @@ func (r *Replica) requestMissingConfirms() {
 // closeConfirmGap syncs a certificate that has just been appended for a gap, because its signers may drop their keys next.
 func (r *Replica) closeConfirmGap(height types.Height) {
 	// A peer's request can complete the certificate before this node's scan has found the gap.
-	if repair := &r.confirmRepair; repair.gaps[height] != nil || (height <= repair.previousTip && !repair.scannedHeights.Contains(height)) {
+	if repair := &r.confirmRepair; repair.gaps[height] != nil || (r.recent[height] == nil && height <= repair.previousTip && !repair.scannedHeights.Contains(height)) {
 		delete(r.confirmRepair.gaps, height)
 		r.haltOnError(r.Store.Sync())
 	}

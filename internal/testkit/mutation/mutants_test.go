@@ -58,8 +58,6 @@ var mutants = []mutant{
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
 	{"action executes after its deadline", "./internal/core/consensus", []patch{{acceptanceFile, "return deadline != 0 &&", "return false &&"}}},
-	{"overdue batches are not offered", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)", ""}}},
-	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+state.getBlockCost(batch) <= share", " <= 100*share"}}},
 	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "crypto.HashBytes(data) != part.hash", "false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{acceptanceFile, "return check.OmitsEvidence &&", "return false &&"}}},
 

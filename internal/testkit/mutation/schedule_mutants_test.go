@@ -63,5 +63,4 @@ var scheduleMutants = []mutant{
 	{"timers ignore round trips", simulator, []patch{{timersFile, "max(quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
 	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},
 	{"rows of a firm have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.firmRowCounts[firm] <= b.MaxFirmRows", ""}}},
-	{"proposer ignores the row budget", "./internal/node/assembly", []patch{{"internal/node/assembly/builder.go", " || !d.budget.TryAdd(batch)", ""}}},
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -139,4 +140,37 @@ func TestSilentCollectorsNeitherProlongAWastedRoundNorPreventItsComplaint(t *tes
 		s.enterHeight(s.height + 1)
 		s.requireCondition(s.view.Demoted.Contains(proposer), "the proposer is not demoted at height %d", s.height)
 	})
+}
+
+// isDemotedAfterTurn runs until the chain can have recorded a complaint about the script's height.
+func (s *script) isDemotedAfterTurn() bool {
+	proposer := s.view.GetProposer(0)
+	s.enterHeight(s.height + 3)
+	return s.view.Demoted.Contains(proposer)
+}
+
+// countMessagesOfLostRound returns the consensus messages that a mean validator sends in a height whose first proposal is lost.
+func countMessagesOfLostRound(t *testing.T, validatorCount int) (messageCount int) {
+	runScriptWithSeed(t, 0, func(config *clusterConfig) {
+		config.powers, config.diskAuditRate = slices.Repeat([]types.Power{1}, validatorCount), 0
+	}, func(s *script) {
+		s.enterHeight(s.height + 1)
+		s.filterMessage = func(message *simnet.Message) bool {
+			if message.Channel == transport.Consensus {
+				messageCount++
+			}
+			statement, _ := findStatement(message)
+			return statement.Type != types.Proposal || statement.Round > 0
+		}
+		s.awaitCommit(time.Minute, s.height, s.honest...)
+		s.requireCondition(s.getDecision().Round == 1, "decided in round %d, expected 1", s.getDecision().Round)
+	})
+	return messageCount / validatorCount
+}
+
+func TestMessagesOfALostRoundDoNotGrowWithTheValidatorCount(t *testing.T) {
+	smallCount, largeCount := countMessagesOfLostRound(t, 24), countMessagesOfLostRound(t, 60)
+	if t.Logf("%d and %d messages a validator", smallCount, largeCount); 4*largeCount > 5*smallCount {
+		t.Errorf("one of 60 validators sends %d messages, expected at most a quarter more than the %d of one of 24", largeCount, smallCount)
+	}
 }

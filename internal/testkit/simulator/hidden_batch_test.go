@@ -166,3 +166,18 @@ func withLargeHonestMajority(config *clusterConfig) {
 	withThreeByzantineOfTen(config)
 	config.byzantine = config.byzantine[:1]
 }
+
+// A late block omits a batch that only two of seven honest validators hold, and the adversary abstains.
+func TestBatchThatAMinorityHoldsDoesNotSplitTheVoters(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		s.takeNextTurn()
+		s.filterMessage = func(message *simnet.Message) bool { return decodeConsensusMessage(message) != nil }
+		batch := s.workload.newBatch(s.height - 1)
+		for _, holder := range s.honest[:2] {
+			holder.replica.Broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(batch.Bytes)}})
+		}
+		s.runFor(200 * time.Millisecond)
+		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+		s.requireAllPrevote(s.height, 0)
+	})
+}

@@ -35,3 +35,21 @@ func TestWastedTurnDemotesAgainAfterASchedulingDelay(t *testing.T) {
 		s.requireCondition(s.isDemotedAfterTurn(), "the proposer is not demoted")
 	})
 }
+
+// Voters cannot tell a proposer that waits for a processor from one that withholds its block.
+func TestSlowProposerLosesOnlyItsTurnsAndOnlyBeyondTheTimelyBound(t *testing.T) {
+	for lateness, isDemotionExpected := range map[time.Duration]bool{230 * time.Millisecond: false, 450 * time.Millisecond: true} {
+		runScriptWithSeed(t, 0, func(config *clusterConfig) {
+			config.powers, config.diskAuditRate = slices.Repeat([]types.Power{1}, 7), 0
+		}, func(s *script) {
+			s.enterHeight(s.height + 1)
+			proposer, endHeight := s.findProposer(s.view, 0), s.height+130
+			s.runFor(s.view.Parameters.GetBlockInterval() - 50*time.Millisecond)
+			s.pauseNodes(50*time.Millisecond+lateness, proposer)
+			s.requireCondition(s.isDemotedAfterTurn() == isDemotionExpected, "a proposer that is %v late: expected demotion %t", lateness, isDemotionExpected)
+			s.requireCondition(proposer.status.IsVoting && len(s.offenses.commitHeights) == 0, "the proposer has lost its vote or is convicted")
+			s.awaitCommit(5*time.Minute, endHeight, s.honest...)
+			s.requireCondition(s.commits.views[endHeight].Demoted.GetCount() == 0, "the proposer is still demoted at height %d", endHeight)
+		})
+	}
+}
