@@ -21,6 +21,9 @@ func (c *cluster) requiresAttestations(view *schedule.View) bool {
 // or one that random witnesses attest. Each copyNumber selects them anew.
 func (c *cluster) attestBatch(batch *types.Batch, copyNumber uint64) *types.Bundle {
 	view, batches := cmp.Or(c.commits.views[batch.CheckedHeight+1], c.commits.views[c.commits.tip+1]), []*types.Batch{batch}
+	if view == nil { // No node has started yet.
+		view = &schedule.View{Protocol: types.ProtocolVersion(c.chain.Genesis.Version), Validators: c.chain.Genesis.Validators}
+	}
 	if !c.requiresAttestations(view) {
 		return batch.AsLegacyBundle()
 	}
