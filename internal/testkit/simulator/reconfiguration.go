@@ -64,27 +64,32 @@ func (c *cluster) drawReconfiguration() *reconfiguration {
 	return drawn
 }
 
+// newEnactment returns a bundle with the proposal of changes and the votes of all firms.
+func (c *cluster) newEnactment(changes action.Changes, proofs []action.OwnershipProof, checkedHeight types.Height) *types.Bundle {
+	enact := &action.Enact{Proposal: action.Proposal{ChainID: c.chain.ID, Title: "new set", Deadline: types.MaxExactInteger, Changes: changes}}
+	enact.OwnershipProofs = proofs
+	for index, firm := range c.chain.Genesis.Firms {
+		enact.Sign(firm.Name, modelchain.GetFirmKey(types.FirmID(index)))
+	}
+	key := modelchain.GetFirmKey(0)
+	body := types.BatchBody{
+		Kind: types.ActionBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{{Key: key.GetPublicKey()}},
+		ActionReference: fmt.Sprint("reconfiguration ", checkedHeight), Action: modelchain.Must(action.Encode(enact)),
+	}
+	return c.attestBatch(modelchain.Must(body.Sign(c.chain.ID, key)), 0)
+}
+
 // submitReconfiguration submits the proposal to random nodes until it is enacted or the workload stops.
 func (w *workload) submitReconfiguration(planned *reconfiguration) {
 	c := w.cluster
 	c.plannedSets = append(c.plannedSets, planned.validators)
-	enact := &action.Enact{Proposal: action.Proposal{ChainID: c.chain.ID, Title: "new set", Deadline: types.MaxExactInteger, Changes: planned.changes}}
-	enact.OwnershipProofs = planned.proofs
-	for index, firm := range c.chain.Genesis.Firms {
-		enact.Sign(firm.Name, modelchain.GetFirmKey(types.FirmID(index)))
-	}
-	payload, key := modelchain.Must(action.Encode(enact)), modelchain.GetFirmKey(0)
 	var submit func()
 	submit = func() {
 		if entry := drawElement(c.Scheduler, c.nodes...); entry.replica != nil {
 			if directory, _ := entry.replica.State.GetDirectory(); len(directory.Enacted) > planned.predecessorCount {
 				return
 			}
-			body := types.BatchBody{
-				Kind: types.ActionBatch, CheckedHeight: entry.getTip(), Signers: []types.Signer{{Key: key.GetPublicKey()}},
-				ActionReference: fmt.Sprint("reconfiguration ", entry.getTip()), Action: payload,
-			}
-			_ = entry.replica.Mempool.SubmitBundle(c.attestBatch(modelchain.Must(body.Sign(c.chain.ID, key)), 0))
+			_ = entry.replica.Mempool.SubmitBundle(c.newEnactment(planned.changes, planned.proofs, entry.getTip()))
 		}
 		if !w.isStopped {
 			c.Schedule(3*time.Second, submit)

@@ -4,31 +4,51 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestRandomFaultsAcrossTheUpgradeToProtocol3(t *testing.T) {
-	runCounts := map[types.ProtocolVersion]int{}
+// storeStoppedChain gives the nodes the blocks that release 0.4.0 would have committed up to the stop of protocol 4. Some lack the last ones.
+func (c *cluster) storeStoppedChain(stopHeight types.Height) {
+	state, keys := c.chain.NewState(), keySet(1<<len(c.config.powers)-1).getKeys()
+	enactment := c.newEnactment(action.Changes{&action.ScheduleStop{Height: stopHeight, Upgrade: "protocol-4"}}, nil, 0)
+	var blocks []servedBlock
+	for body := []*types.Slice{types.NewBundleSlice([]*types.Bundle{enactment})}; state.GetView().GetHeight() < stopHeight; body = nil {
+		view := state.GetView()
+		block := types.NewBlock(view.Context, view.Context.ParentTime+1, uint16(view.GetProposer(0)), body, nil, nil)
+		result := modelchain.Must(state.ExecuteBlock(block))
+		state.Commit(result)
+		commit := c.chain.SignStatement(block.Header.GetStatement(types.Precommit, 0), view.Validators, keys...).GetCertificate()
+		blocks = append(blocks, newServedBlock(result, commit))
+		c.checkView(c.nodes[0], view)
+		c.resetPace()
+	}
+	for _, holder := range c.nodes {
+		log, blockCount := modelchain.Must(store.Open(holder.disk, dataDirectory, holder.getStoreOptions())), len(blocks)
+		if holder != c.getHonestNodes()[0] && c.drawChance(0.25) {
+			blockCount, holder.wasEverDamaged = c.Random.IntN(blockCount), true
+		}
+		for _, stored := range blocks[:blockCount] {
+			modelchain.Must(0, log.AppendBlock(stored.block))
+			modelchain.Must(0, log.AppendCommit(store.Commit{Header: stored.block.Header, Certificate: stored.commit, NextContext: stored.nextContext, Results: stored.results}))
+		}
+		modelchain.Must(0, log.Close())
+	}
+}
+
+func TestRandomFaultsAcrossTheUpgradeToProtocol4(t *testing.T) {
 	for seed := range *seedCount / 6 {
 		scheduler := simnet.NewScheduler(seed)
-		config := drawConfig(scheduler)
-		config.protocol, config.candidateCount = types.Protocol2, 0
-		c := newCluster(scheduler, config, nil)
-		stop := &action.ScheduleStop{Height: types.Height(3 + seed%6), Upgrade: types.Protocol3Upgrade}
-		c.Schedule(0, func() {
-			c.workload.submitReconfiguration(&reconfiguration{validators: c.chain.Genesis.Validators, changes: action.Changes{stop}})
-		})
+		config, stopHeight := drawConfig(scheduler), types.Height(3+seed%6)
+		config.protocol = types.Protocol3
+		c := newCluster(scheduler, config, getScriptTrace())
+		c.storeStoppedChain(stopHeight)
 		if result := c.runSteps(seed, (*cluster).runRandomFaults); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
+		} else if view := c.commits.views[stopHeight+1]; !c.canFork() && view.Protocol != types.Protocol4 {
+			t.Errorf("seed %d: the height after the stop at %d has protocol %d, expected 4", seed, stopHeight, view.Protocol)
 		}
-		if view := c.commits.views[stop.Height+1]; view != nil && !c.canFork() {
-			if runCounts[view.Protocol]++; c.commits.views[stop.Height].IsProtocol3Due != (view.Protocol == types.Protocol3) {
-				t.Errorf("seed %d: the height after the stop at %d has protocol %d", seed, stop.Height, view.Protocol)
-			}
-		}
-	}
-	if t.Logf("runs by protocol after the stop: %v", runCounts); runCounts[types.Protocol3] == 0 {
-		t.Error("no run reached protocol 3")
 	}
 }
