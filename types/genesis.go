@@ -12,7 +12,7 @@ import (
 )
 
 // GenesisVersion is the version of a new genesis. A chain starts with the protocol of its genesis's version.
-const GenesisVersion = uint8(Protocol3)
+const GenesisVersion = uint8(Protocol4)
 
 // GenesisFirm is a founding firm. Its FirmID is its index in Genesis.Firms.
 type GenesisFirm struct {

@@ -66,7 +66,9 @@ const FirstUnfilteredRound = 3
 func (v *View) GetHeight() types.Height { return v.Context.Height }
 
 // IsVotable reports whether this release takes part in deciding this height.
-func (v *View) IsVotable() bool { return !v.IsStopped && v.Protocol >= types.Protocol2 }
+func (v *View) IsVotable() bool {
+	return !v.IsStopped && (v.Protocol >= types.Protocol4 || v.IsProtocol4Due)
+}
 
 // IsLeavingProtocol1 reports whether this is the height of a stop that ends types.Protocol1. If its block is committed
 // already, only the next context shows whether the quorum had upgraded.

@@ -34,7 +34,7 @@ func (n *node) isStalled() bool {
 
 // getOldProtocol returns health.Observation.OldProtocol.
 func (n *node) getOldProtocol() types.ProtocolVersion {
-	if view := n.replica.State.GetView(); view.Protocol < types.ProtocolVersion(types.GenesisVersion) && !view.IsProtocol4Due {
+	if view := n.replica.State.GetView(); view.Protocol < types.Protocol4 && !view.IsProtocol4Due {
 		return view.Protocol
 	}
 	return 0

@@ -15,7 +15,7 @@ import (
 func (c *testCluster) submitAction(firm types.FirmID, reference string, value action.Action) (waitForCommit func()) {
 	state := c.nodes[0].replica.State
 	batch := c.fixture.SignAction(chaintest.GetSigners(firm)[0], state.GetView().GetHeight()-1, reference, value)
-	if err := c.nodes[0].replica.Mempool.Submit(batch); err != nil {
+	if err := submitBatch(c.nodes[0].replica, batch); err != nil {
 		c.t.Fatal(err)
 	}
 	return func() {

@@ -25,7 +25,7 @@ func startClusterAboveAStop(t *testing.T) *testCluster {
 	node := cluster.nodes[0]
 	cluster.waitUntil(time.Minute, "no height 2", func() bool { return node.replica.GetStatus().Position.Height >= 2 })
 	proposal := cluster.fixture.NewProposal("stop", nil, &action.ScheduleStop{Height: testStopHeight, Upgrade: "v2"})
-	chaintest.Must(0, node.replica.Mempool.Submit(cluster.fixture.SignAction(chaintest.GetSigners(0)[0], 1, "stop", proposal)))
+	chaintest.Must(0, submitBatch(node.replica, cluster.fixture.SignAction(chaintest.GetSigners(0)[0], 1, "stop", proposal)))
 	cluster.waitUntil(time.Hour, "the stop is not passed", func() bool { return node.replica.GetStatus().Position.Height > testStopHeight+10 })
 	if directory, _ := node.replica.State.GetDirectory(); directory.Stop.Height != testStopHeight {
 		t.Fatalf("the stop is at height %d, expected %d", directory.Stop.Height, testStopHeight)

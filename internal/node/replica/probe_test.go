@@ -36,7 +36,7 @@ func TestRoundEndsEarlyOnlyIfItsProposerAnswersNoProbe(t *testing.T) {
 				proposer.process.SetPaused(test.pauseStart <= elapsed && elapsed < test.pauseEnd)
 				if elapsed < test.trafficEnd {
 					transfer := chaintest.NewTransfer(0, 1, 1, fmt.Sprint("probe-", elapsed))
-					if err := entry.Mempool.Submit(cluster.fixture.SignTransfers(0, view.GetHeight()-1, transfer)); err != nil {
+					if err := submitBatch(entry, cluster.fixture.SignTransfers(0, view.GetHeight()-1, transfer)); err != nil {
 						t.Fatal(err)
 					}
 				}

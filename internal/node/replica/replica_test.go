@@ -27,10 +27,10 @@ type testNode struct {
 	confirmed types.Height
 	scheme    countingScheme
 	// expectedHalt, if set, is a cause for which the node may halt.
-	expectedHalt       error
-	completedUpgrades  []string
-	checksAttestations bool
-	isFollower         bool
+	expectedHalt        error
+	completedUpgrades   []string
+	ignoresAttestations bool
+	isFollower          bool
 }
 
 type testCluster struct {
@@ -77,7 +77,7 @@ func (c *testCluster) start(index int) {
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.AccountsFile)), nil },
 		FS:               node.disk, DataDirectory: "data", Network: endpoint, NewLoop: node.process.NewLoop,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5, CompletedUpgrades: node.completedUpgrades,
-		IgnoresAttestations: !node.checksAttestations,
+		IgnoresAttestations: node.ignoresAttestations,
 		Hooks: replica.Hooks{
 			OnCommit:  c.checkAgreement,
 			OnConfirm: func(height types.Height, _ types.Aggregate) { node.confirmed = max(node.confirmed, height) },
@@ -122,13 +122,17 @@ func (c *testCluster) waitUntil(timeout time.Duration, description string, isDon
 	}
 }
 
+func submitBatch(entry *replica.Replica, batch *types.Batch) error {
+	return entry.Mempool.SubmitBundle(chaintest.NewBundle(entry.State.GetView(), batch))
+}
+
 // settleTransfer submits a transfer to the validator at index and waits for its confirm certificate there.
 func (c *testCluster) settleTransfer(index int, timeout time.Duration) {
 	c.t.Helper()
 	node := c.nodes[index]
 	reference := fmt.Sprint("reference-", c.scheduler.GetTime())
 	batch := c.fixture.SignTransfers(0, node.replica.State.GetView().GetHeight()-1, chaintest.NewTransfer(0, 1, 1, reference))
-	if err := node.replica.Mempool.Submit(batch); err != nil {
+	if err := submitBatch(node.replica, batch); err != nil {
 		c.t.Fatal(err)
 	}
 	c.waitUntil(timeout, "transfer is not confirmed", func() bool {

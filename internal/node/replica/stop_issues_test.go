@@ -131,6 +131,11 @@ func storeProtocol2Stop(t *testing.T, fixture *chaintest.Fixture, contextVersion
 		state.AdoptCommittedProtocol(types.Context{Version: contextVersion})
 		results = append(results, chaintest.CommitBatches(state))
 	}
+	storeResults(t, results, nodes)
+}
+
+// storeResults commits the blocks of results in the stores of nodes, which are stopped. It stores no confirm.
+func storeResults(t *testing.T, results []*chain.Result, nodes []*testNode) {
 	for _, node := range nodes {
 		node.changeStore(t, func(blockStore *store.Store) (err error) {
 			for _, result := range results {
