@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,7 +14,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -41,7 +37,6 @@ func TestReadsAtTheEdgeOfWhatIsKnown(t *testing.T) {
 		"balance before the opening":      (*cluster).checkBalanceBeforeOpening,
 		"empty feed pages of one firm":    (*cluster).checkEmptyFeedPages,
 		"feed during a backfill":          (*cluster).checkFeedDuringBackfill,
-		"feed into a pipe that breaks":    (*cluster).checkFeedIntoBrokenPipe,
 		"several keys without a quorum":   (*cluster).checkSeveralKeysWithoutQuorum,
 		"receipt of a group that expired": (*cluster).checkExpiredGroup,
 	} {
@@ -147,22 +142,6 @@ func (c *cluster) checkFeedDuringBackfill(config client.Config) {
 	stopAtOutput := writerFunc(func(data []byte) (int, error) { cancel(); return output.Write(data) })
 	cli.Run(ctx, []string{"feed", "--firm", getFirmName(0), "--follow", "--json", "--config", path}, stopAtOutput, &errorOutput)
 	c.requireContains(output.String()+errorOutput.String(), "Still trying", `"row-0"`)
-}
-
-func (c *cluster) checkFeedIntoBrokenPipe(client.Config) {
-	arguments := []string{"feed", "--firm", getFirmName(0), "--json", "--cursor-file", filepath.Join(c.t.TempDir(), "cursor"), "--devnet", c.Directory}
-	var consumedLine string
-	cli.Run(c.t.Context(), arguments, writerFunc(func(data []byte) (int, error) {
-		consumedLine, _, _ = strings.Cut(string(data), "\n")
-		return len(consumedLine) + 1, io.ErrClosedPipe
-	}), io.Discard)
-	c.requireContains(consumedLine, "row-")
-	var violation error
-	if output, _ := c.runCommand(0, arguments...); strings.Contains(output, consumedLine) {
-		violation = fmt.Errorf("the next run prints %s again", consumedLine)
-	}
-	t := c.t
-	knownissue.ExpectFailure(t, "feed-repeats-page-into-pipe", violation)
 }
 
 func (c *cluster) checkSeveralKeysWithoutQuorum(config client.Config) {

@@ -33,7 +33,7 @@ func TestCommandFailsIfItsOutputIsLost(t *testing.T) {
 	if exitCode := cli.Run(t.Context(), feed, output, &stderr); exitCode != 1 || !strings.Contains(stderr.String(), "read back") {
 		t.Errorf("feed into a file that it cannot read back exited with %d, expected 1: %s", exitCode, &stderr)
 	}
-	expectText(t, devnettest.Run(t, 0, feed...).Stdout, "FEED-1")
+	expectText(t, devnettest.Run(t, 0, append(feed, "--exec", "cat")...).Stdout, "FEED-1")
 
 	requireNoError(t, output.Close())
 	if exitCode := cli.Run(t.Context(), []string{"account", "get", "101", "--devnet", cluster.Directory}, output, io.Discard); exitCode != 1 {
@@ -44,7 +44,7 @@ func TestCommandFailsIfItsOutputIsLost(t *testing.T) {
 func TestFeedRefusesACursorFileThatAnotherRunUses(t *testing.T) {
 	t.Parallel()
 	cluster, cursorPath := devnettest.Start(t, devnettest.NewInitOptions(t, 4)), filepath.Join(t.TempDir(), "cursor")
-	feed := []string{"feed", "--firm", "firm01", "--cursor-file", cursorPath, "--devnet", cluster.Directory}
+	feed := []string{"feed", "--firm", "firm01", "--exec", "cat", "--cursor-file", cursorPath, "--devnet", cluster.Directory}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	exitCodes := make(chan int, 1)
@@ -61,4 +61,40 @@ func TestFeedRefusesACursorFileThatAnotherRunUses(t *testing.T) {
 		t.Error("the first run failed")
 	}
 	devnettest.Run(t, 0, feed...)
+}
+
+func TestFeedCursorAdvancesOnlyWhenTheConsumerAcknowledges(t *testing.T) {
+	t.Parallel()
+	cluster, cursorPath := devnettest.Start(t, devnettest.NewInitOptions(t, 1)), filepath.Join(t.TempDir(), "cursor")
+	settleRow := func(reference string) {
+		devnettest.Run(t, 0, "transfer", "submit", writeTemporaryFile(t, "payments.csv", paymentHeader+"101,102,1.00,USD,"+reference+",\n"), "--devnet", cluster.Directory)
+	}
+	feed := []string{"feed", "--firm", "firm00", "--cursor-file", cursorPath, "--devnet", cluster.Directory}
+	runConsumer := func(expectedExitCode int, command string) string {
+		return devnettest.Run(t, expectedExitCode, append(feed, "--exec", command)...).Stdout
+	}
+	settleRow("FEED-1")
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	var stderr strings.Builder
+	if exitCode := cli.Run(t.Context(), feed, writer, &stderr); exitCode != 2 || !strings.Contains(stderr.String(), "--exec") {
+		t.Errorf("feed into a pipe exited with %d, expected 2 and the name of --exec: %s", exitCode, &stderr)
+	}
+	runConsumer(2, " ")
+	for _, failure := range []string{"exit 3", "kill -9 $$"} {
+		expectText(t, runConsumer(1, "cat; "+failure), "FEED-1")
+	}
+	output := runConsumer(0, `cat; echo "next $ZUVARO_NEXT_CURSOR"`)
+	expectText(t, output, "height,index", "FEED-1")
+	nextCursor := findText(t, `next (\d+:\d+)`, output)
+	runConsumer(0, "exit 1") // A page without entries starts no consumer.
+	settleRow("FEED-2")
+	resumedOutput := devnettest.Run(t, 0, "feed", "--firm", "firm00", "--cursor", nextCursor, "--devnet", cluster.Directory).Stdout
+	for _, output := range []string{runConsumer(0, "cat"), resumedOutput} {
+		if strings.Contains(output, "FEED-1") || strings.Count(output, "FEED-2") != 2 {
+			t.Errorf("the next page is %q, expected only the debit and the credit of FEED-2", output)
+		}
+	}
 }

@@ -163,7 +163,7 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	c.runOnline(0, postTrade, "posted")
 	c.runOnline(0, "group approve %s --firm firm02", findText(t, `Group: +(\w+)`, c.runOnline(0, postTrade, "traded")))
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
-	c.runOnline(0, "feed --firm firm01 --cursor-file %s", cursorPath)
+	c.runOnline(0, "feed --firm firm01 --exec cat --cursor-file %s", cursorPath)
 	receipt, height := c.settlePayment("5.00"), c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
 	requireNoError(t, c.Wipe("v002", "v003"))
@@ -173,7 +173,7 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000003.00")
 	runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), receipt)
 	expectText(t, runCommand(t, 1, "verify --genesis %s %s --json", genesisPath, receipt), "untrusted")
-	expectText(t, runCommand(t, 2, "feed --firm firm01 --cursor-file %s --config %s", cursorPath, configPath), "another chain")
+	expectText(t, runCommand(t, 2, "feed --firm firm01 --exec cat --cursor-file %s --config %s", cursorPath, configPath), "another chain")
 
 	// A rerun of an interrupted file pays only the row that the old chain did not execute.
 	oldFile, payerConfig := writeTemporaryFile(t, "old.csv", oldRows+"101,301,0.50,USD,unpaid,\n"), c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
@@ -183,7 +183,7 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	}
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", payerConfig), "999987.50")
 	groupFile := writeTemporaryFile(t, "group.csv", paymentHeader+
-		"101,301,7.00,USD,paid,g\n101,301,1.00,USD,traded,g\n101,301,2.00,USD,unused,g\n101,301,0.50,USD,unpaid,g\n")
+		"101,301,7.00,USD,paid,g\n101,301,1.00,USD,traded,g\n101,301,2.00,USD,unused,g\n101,301,0.50,USD,unpaid,g\n\n")
 	groupOutput := runCommand(t, 1, "transfer submit %s --config %s", groupFile, payerConfig)
 	expectText(t, groupOutput, `"traded" has the status settled on an earlier chain`)
 	expectText(t, groupOutput, "(unused): refused: group is refused")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,8 @@ func newAccountStatementCommand() *cobra.Command {
 		Short: "Print an account's opening balance, entries and closing balance as CSV or JSON",
 		Long: `Prints the statement of an account over a range of heights or of block times. Without bounds it
 covers the whole chain. A time is RFC 3339, such as 2027-01-31T17:00:00+01:00, or a date, which
-means 00:00 UTC. The closing balance comes last, and only if the entries add up to it. If --end
+means 00:00 UTC. --end is excluded, so January is --start 2027-01-01 --end 2027-02-01.
+The closing balance comes last, and only if the entries add up to it. If --end
 has just passed, the command waits for the block that closes the period.`,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -61,14 +63,14 @@ has just passed, the command waits for the block that closes the period.`,
 			command.PrintErrf("Provisional: --end is in the future, so blocks above height %d may add entries to this period.\n", statement.LastHeight)
 		}
 		if isJSON {
-			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement)
+			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement, bounds)
 		}
-		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement)
+		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement, bounds)
 	}
 	return command
 }
 
-// checkStatementRange refuses bounds in descending order.
+// checkStatementRange refuses bounds between which no block can lie.
 func checkStatementRange(bounds client.StatementRange) error {
 	if bounds.LastHeight != 0 && bounds.FirstHeight > bounds.LastHeight {
 		return fmt.Errorf("--first-height %d is above --last-height %d", bounds.FirstHeight, bounds.LastHeight)
@@ -76,16 +78,28 @@ func checkStatementRange(bounds client.StatementRange) error {
 	if !bounds.EndTime.IsZero() && bounds.StartTime.After(bounds.EndTime) {
 		return fmt.Errorf("--start %s is after --end %s", bounds.StartTime.Format(time.RFC3339Nano), bounds.EndTime.Format(time.RFC3339Nano))
 	}
+	if !bounds.EndTime.IsZero() && bounds.StartTime.Equal(bounds.EndTime) {
+		return fmt.Errorf("--start and --end are both %s, and --end is excluded, so the period is empty; for that day, pass --end %s",
+			bounds.StartTime.Format(time.RFC3339Nano), strings.TrimSuffix(bounds.EndTime.AddDate(0, 0, 1).Format(time.RFC3339Nano), "T00:00:00Z"))
+	}
 	return nil
 }
 
-// writeStatementCSV writes the balances as rows whose direction is opening and closing.
-func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement) error {
-	writer, asset := tablefile.NewWriter(output, append(slices.Clone(entryColumns), "balance")...), statement.Opening.Asset
-	writeBalance := func(name string, account *client.Account) {
-		writer.WriteRow(fmt.Sprint(account.Height), "", "", fmt.Sprint(account.ID), name, "", asset.GetCode(), "", "", "", asset.FormatAmount(account.Balance))
+// formatTimeBound returns "" for a bound that is not set.
+func formatTimeBound(bound time.Time) string {
+	if bound.IsZero() {
+		return ""
 	}
-	writeBalance("opening", &statement.Opening)
+	return bound.UTC().Format(entryTimeLayout)
+}
+
+// writeStatementCSV writes the balances as rows whose direction is opening and closing.
+func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement, bounds client.StatementRange) error {
+	writer, asset := tablefile.NewWriter(output, append(slices.Clone(entryColumns), "balance")...), statement.Opening.Asset
+	writeBalance := func(name string, account *client.Account, bound time.Time) {
+		writer.WriteRow(fmt.Sprint(account.Height), "", formatTimeBound(bound), fmt.Sprint(account.ID), name, "", asset.GetCode(), "", "", "", asset.FormatAmount(account.Balance))
+	}
+	writeBalance("opening", &statement.Opening, bounds.StartTime)
 	for line, err := range statement.ReadLines(ctx) {
 		if err != nil {
 			return errors.Join(err, writer.Flush())
@@ -93,12 +107,12 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.
 		report := newEntryReport(&line.Entry)
 		writer.WriteRow(append(report.getCells(), asset.FormatAmount(line.Balance))...)
 	}
-	writeBalance("closing", &statement.Closing)
+	writeBalance("closing", &statement.Closing, bounds.EndTime)
 	return writer.Flush()
 }
 
 // writeStatementJSON streams one object, so that memory does not grow with the entries.
-func writeStatementJSON(ctx context.Context, output io.Writer, statement *client.Statement) error {
+func writeStatementJSON(ctx context.Context, output io.Writer, statement *client.Statement, bounds client.StatementRange) error {
 	opening, asset := &statement.Opening, statement.Opening.Asset
 	head, err := json.Marshal(struct {
 		Account        types.AccountID `json:"account,string"`
@@ -106,9 +120,14 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 		Asset          string          `json:"asset"`
 		FirstHeight    types.Height    `json:"first_height"`
 		LastHeight     types.Height    `json:"last_height"`
+		StartTime      string          `json:"start_time,omitempty"`
+		EndTime        string          `json:"end_time,omitempty"`
 		IsProvisional  bool            `json:"is_provisional,omitempty"`
 		OpeningBalance string          `json:"opening_balance"`
-	}{opening.ID, opening.Firm, asset.GetCode(), statement.FirstHeight, statement.LastHeight, statement.IsProvisional, asset.FormatAmount(opening.Balance)})
+	}{
+		opening.ID, opening.Firm, asset.GetCode(), statement.FirstHeight, statement.LastHeight,
+		formatTimeBound(bounds.StartTime), formatTimeBound(bounds.EndTime), statement.IsProvisional, asset.FormatAmount(opening.Balance),
+	})
 	if err != nil {
 		return err
 	}

@@ -27,11 +27,12 @@ const (
 
 // feedReader is one run of feed.
 type feedReader struct {
-	clientFlags    *clientFlags
-	firm           string
-	cursor         positionFlag
-	cursorPath     string
-	follow, isJSON bool
+	clientFlags     *clientFlags
+	firm            string
+	cursor          positionFlag
+	cursorPath      string
+	follow, isJSON  bool
+	consumerCommand string
 	// cursorPrefix is what precedes the position in the cursor file.
 	cursorPrefix string
 }
@@ -44,10 +45,11 @@ func newFeedCommand() *cobra.Command {
 		Long: `Prints every debit and credit of a firm's accounts, each verified against its receipt, as CSV or as
 JSON lines. It stops at the current end of the chain unless --follow is set.
 
---cursor-file is updated after each page is written and, if the output is a file, synced. So the next
-run continues with no gap, and after a crash it does not repeat what the file has. A pipe cannot be read
-back, so there a crash can repeat one page; height, index and direction identify an entry. A run fails while
-another uses the cursor file.`,
+--cursor-file advances only once a page is safe, so the next run continues with no gap:
+  - Output that is appended to a file is synced first. After a crash, nothing in the file is repeated.
+  - With --exec, a shell command gets each page on standard input, and acknowledges it by exit status 0.
+    Any other page is delivered again; height, index and direction identify an entry.
+A pipe acknowledges nothing, so it is refused. A run fails while another uses the cursor file.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.readFeed(command) },
 	}
@@ -55,13 +57,29 @@ another uses the cursor file.`,
 	command.Flags().StringVar(&f.firm, "firm", "", "`NAME` of the firm that owns the accounts")
 	command.Flags().Var(&f.cursor, "cursor", "first position to read (default: the start of the chain)")
 	command.Flags().StringVar(&f.cursorPath, "cursor-file", "", "resume from this `FILE` if it exists, and keep it up to date")
+	command.Flags().StringVar(&f.consumerCommand, "exec", "", "pass each page to this shell `COMMAND`, whose exit status 0 advances the cursor")
 	command.Flags().BoolVar(&f.follow, "follow", false, "keep printing new entries, also through outages, until interrupted")
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print one JSON object a line instead of CSV")
 	requireFlags(command, "firm")
 	return command
 }
 
+// checkDestination refuses a run that would save the cursor of entries that nobody has acknowledged.
+func (f *feedReader) checkDestination(command *cobra.Command) error {
+	if command.Flags().Changed("exec") && strings.TrimSpace(f.consumerCommand) == "" {
+		return errors.New("--exec is empty, which would acknowledge every page unread")
+	}
+	if f.cursorPath != "" && f.consumerCommand == "" && isPipe(command.OutOrStdout()) {
+		return errors.New("--cursor-file cannot be used with output to a pipe, which loses entries if its consumer fails; " +
+			"replace `| COMMAND` with `--exec 'COMMAND'`, or append to a file with `>> FILE`")
+	}
+	return nil
+}
+
 func (f *feedReader) readFeed(command *cobra.Command) error {
+	if err := f.checkDestination(command); err != nil {
+		return newUsageError(err)
+	}
 	if f.cursorPath != "" {
 		// Two runs from one cursor would both print the entries after it.
 		lock, err := vfs.OS{}.Lock(f.cursorPath + cursorLockSuffix)
@@ -78,16 +96,14 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	}
 	defer c.Close()
 	f.cursorPrefix = fmt.Sprintf("%s %s %s ", cursorFormat, clientConfig.Genesis.GetChainID(), f.firm)
-	output := command.OutOrStdout()
-	if _, err := os.Stat(f.cursorPath); err == nil {
-		if output, err = newResumingWriter(output, !f.isJSON); err != nil {
-			return fmt.Errorf("cannot read back the output file, which may hold entries after the cursor; nothing was printed: %w", err)
-		}
+	deliverPage, err := f.openDestination(command)
+	if err != nil {
+		return err
 	}
 	if err := f.loadCursor(); err != nil {
 		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
 	}
-	ctx, writeEntries := command.Context(), f.newEntryWriter(output)
+	ctx := command.Context()
 	defer func() {
 		if f.cursor.Height != 0 {
 			command.PrintErrf("Next cursor: %s\n", f.cursor.String())
@@ -105,19 +121,39 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 		case err != nil:
 			return err
 		}
-		if err := writeEntries(page.Entries); err != nil {
+		if err := deliverPage(page.Entries, positionFlag{page.NextCursor}); err != nil {
 			return err
-		}
-		if f.cursorPath != "" && len(page.Entries) > 0 {
-			if err := syncOutput(command.OutOrStdout()); err != nil {
-				return fmt.Errorf("sync standard output: %w", err)
-			}
 		}
 		f.cursor.Position, hasRead = page.NextCursor, true
 		if err := f.saveCursor(); err != nil || (page.IsCurrent && !f.follow) {
 			return err
 		}
 	}
+}
+
+// openDestination returns a function whose success allows the cursor to advance to next.
+func (f *feedReader) openDestination(command *cobra.Command) (func(entries []client.FeedEntry, next positionFlag) error, error) {
+	if f.consumerCommand != "" {
+		return func(entries []client.FeedEntry, next positionFlag) error {
+			return f.runConsumer(command, entries, next)
+		}, nil
+	}
+	output := command.OutOrStdout()
+	if _, err := os.Stat(f.cursorPath); err == nil {
+		if output, err = newResumingWriter(output, !f.isJSON); err != nil {
+			return nil, fmt.Errorf("cannot read back the output file, which may hold entries after the cursor; nothing was printed: %w", err)
+		}
+	}
+	writeEntries := f.newEntryWriter(output)
+	return func(entries []client.FeedEntry, _ positionFlag) error {
+		if err := writeEntries(entries); err != nil || f.cursorPath == "" || len(entries) == 0 {
+			return err
+		}
+		if err := syncOutput(command.OutOrStdout()); err != nil {
+			return fmt.Errorf("sync standard output: %w", err)
+		}
+		return nil
+	}, nil
 }
 
 // mayBeOutage reports whether err can end by itself. A node that returns with an old or empty disk lacks history, and

@@ -38,10 +38,7 @@ func newResumingWriter(output io.Writer, hasHeader bool) (io.Writer, error) {
 
 // readOutputTail also returns the first line, which may be a header that the tail of a large file lacks.
 func readOutputTail(output io.Writer) (firstLine string, tail []byte, err error) {
-	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
-		output = wrapper.writer
-	}
-	file, isFile := output.(*os.File)
+	file, isFile := unwrapOutput(output).(*os.File)
 	if !isFile {
 		return "", nil, nil
 	}

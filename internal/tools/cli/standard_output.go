@@ -19,12 +19,26 @@ func (o *standardOutput) Write(data []byte) (int, error) {
 	return byteCount, err
 }
 
+func unwrapOutput(output io.Writer) io.Writer {
+	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
+		return wrapper.writer
+	}
+	return output
+}
+
+// isPipe reports whether output is a pipe or a socket.
+func isPipe(output io.Writer) bool {
+	file, isFile := unwrapOutput(output).(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+}
+
 // syncOutput makes what was written to output durable, if that is a regular file.
 func syncOutput(output io.Writer) error {
-	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
-		output = wrapper.writer
-	}
-	file, isFile := output.(interface {
+	file, isFile := unwrapOutput(output).(interface {
 		Stat() (os.FileInfo, error)
 		Sync() error
 	})
