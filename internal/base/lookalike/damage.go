@@ -14,6 +14,8 @@ import (
 const (
 	// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
 	spreadsheetDigitCount = 15
+	// firstSpreadsheetYear has day 0. Four digits below it, as in 27-01-0042, are a serial number.
+	firstSpreadsheetYear = "1899"
 	// maxDateLength is the length of the longest text that the date patterns are meant to match.
 	maxDateLength = 32
 	timePattern   = `(?: \d\d?[:.]\d\d(?:[:.]\d\d)?(?: ?[AaPp][Mm])?)?$`
@@ -37,6 +39,10 @@ var (
 	numericDatePattern   = regexp.MustCompile(`^(\d{1,4})([-/]|\. ?)(\d\d?)([-/]|\. ?)(\d{1,4})\.?` + timePattern)
 	namedMonthPattern    = regexp.MustCompile(`^(?:\d\d?(?:[-/.]|\. )(\pL+)\.?(?:[-/. ]\d\d(?:\d\d)?)?|(\pL+)(?:\.?[-/ ]|\.)\d\d)` + timePattern)
 	eastAsianDatePattern = regexp.MustCompile(`^(\d{4}[年년] ?\d\d?[月월]|(\d{4}[年년] ?)?\d\d?[月월] ?\d\d?[日일])$`)
+
+	// accentedWordEndPattern matches a word's accented last letter before punctuation, as in NESTLÉ’S. In Windows-1252
+	// the two are also the UTF-8 of one character, but of a script that does not continue a Latin word.
+	accentedWordEndPattern = regexp.MustCompile(`([A-Z][Æ-Þ]|[A-Za-z]ß)[’‘“”«»–—…•·®™\x{a0}]`)
 
 	// monthNames has the abbreviations of English, German, French, Spanish, Portuguese, Italian, Dutch, the
 	// Scandinavian languages, Polish and Russian, with one line for each month.
@@ -135,7 +141,7 @@ func isNumericDate(first, second, third, separator string) bool {
 	// A spreadsheet also writes impossible dates in its commonest formats, such as 1/0/1900 for the number 0.
 	isCommonFormat := (separator == "/" && len(first) <= 2) || (separator == "." && len(first) == 2 && len(second) == 2)
 	isPossible := isAtMost(first, 31) && isAtMost(second, 31) && (isAtMost(first, 12) || isAtMost(second, 12))
-	return (len(third) == 2 || len(third) == 4) && (isCommonFormat || isPossible)
+	return (len(third) == 2 || (len(third) == 4 && third >= firstSpreadsheetYear)) && (isCommonFormat || isPossible)
 }
 
 // IsMisdecoded reports whether text has a replacement character, or is UTF-8 that was read as Windows-1252, -1250,
@@ -150,11 +156,17 @@ func IsMisdecoded(text string) bool {
 			original += "\xa0" // The last byte reads as a no-break space, which programs trim.
 		}
 		// Genuine text in the other encodings' scripts can be valid UTF-8 by chance, but then of rare characters.
-		if err == nil && utf8.ValidString(original) && (encoding == charmap.Windows1252 || isCommonText(original)) {
+		if err == nil && utf8.ValidString(original) && (isCommonText(original) || (encoding == charmap.Windows1252 && !hasOnlyAccentedWordEnds(text))) {
 			return true
 		}
 	}
 	return strings.ContainsRune(text, utf8.RuneError)
+}
+
+// hasOnlyAccentedWordEnds reports whether matches of accentedWordEndPattern are all that makes text resemble UTF-8.
+func hasOnlyAccentedWordEnds(text string) bool {
+	rest := accentedWordEndPattern.ReplaceAllString(text, " ")
+	return rest != text && !IsMisdecoded(rest)
 }
 
 // isCommonText reports whether text has only the Latin letters of European languages, dashes, quotes and the euro sign,
