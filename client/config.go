@@ -67,6 +67,8 @@ type Config struct {
 	// StateDirectory keeps the verified validator sets and the highest verified block between runs. Only the client's user may be
 	// able to write to it. If it is empty, each client starts from the genesis, and cannot compare its branch with that of an earlier run.
 	StateDirectory string
+	// Layouts are the declared layouts of payment files, by name.
+	Layouts map[string]FileLayout
 }
 
 // KeyFile names the file of a FirmKey.
@@ -88,6 +90,8 @@ type ConfigFile struct {
 	MinOtherFirms  int        `toml:"min_other_firms,omitempty"`
 	Endpoints      []Endpoint `toml:"endpoints"`
 	Keys           []KeyFile  `toml:"keys,omitempty"`
+	// Layouts is Config.Layouts.
+	Layouts map[string]FileLayout `toml:"layouts,omitempty"`
 }
 
 // Save writes the file in the current version.
@@ -148,7 +152,7 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		return filepath.Join(directory, path)
 	}
 	config := Config{Endpoints: f.Endpoints, MinOtherFirms: f.MinOtherFirms, ForkDirectory: resolvePath(f.ForkDirectory)}
-	config.StateDirectory = resolvePath(f.StateDirectory)
+	config.StateDirectory, config.Layouts = resolvePath(f.StateDirectory), f.Layouts
 	data, err := os.ReadFile(resolvePath(f.GenesisPath))
 	if err != nil {
 		return Config{}, err

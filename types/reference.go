@@ -12,6 +12,10 @@ import (
 // ActionTerms are the terms of every action, so an action is a duplicate of any action with a lookalike reference.
 const ActionTerms = 1
 
+// MaxLookalikes is the number of lookalikes of one reference in the reference window at which a further one is a duplicate.
+// They share a table hash, so the limit bounds the time of a lookup.
+const MaxLookalikes = 64
+
 // ExtendedReferenceRule is ReferenceRule with the lookalikes of lookalike.FindExtendedSpelling, which execution detects from Protocol3 on.
 const ExtendedReferenceRule = 3
 

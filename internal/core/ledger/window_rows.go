@@ -11,10 +11,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxLookalikes is the number of lookalikes of one reference in the window at which a further one is a duplicate.
-// They share a table hash, so the limit bounds the time of a lookup.
-const maxLookalikes = 64
-
 // The windowKey of a row in Protocol2 is the SHA-256 of its firm and its folded reference, with three parts changed.
 // So one entry and one lookup find both the identical reference and a lookalike with the same terms.
 const (
@@ -149,7 +145,7 @@ func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {
 			o.lookalikeSpellings = append(o.lookalikeSpellings, spelling)
 		}
 	}
-	return len(o.lookalikeSpellings) >= maxLookalikes
+	return len(o.lookalikeSpellings) >= types.MaxLookalikes
 }
 
 // isDuplicate reports whether the row of batch with key must not execute. The table must be locked.

@@ -24,7 +24,7 @@ func writeCentPayments(t *testing.T, rowCount int) string {
 		}
 		fmt.Fprintf(&file, "%d01,401,0.01,USD,ref-%d,%s\n", index%3+1, index, group)
 	}
-	return writeTemporaryFile(t, "payments.csv", file.String())
+	return writeTemporaryFile(t, "payments.csv", file.String()+"\n")
 }
 
 func TestOneFileSubmittedRepeatedlyPaysOnce(t *testing.T) {
@@ -89,7 +89,7 @@ func TestSubmitRefusesOrReportsEveryRow(t *testing.T) {
 	expectBalance(t, cluster.Directory, "101", "1000000.00")
 
 	results, receipts := filepath.Join(t.TempDir(), "absent", "results.csv"), t.TempDir()
-	submit(1, "101,201,1,USD,=1+1,\n301,201,1,USD,=1+1,\n101,999,1,USD,c,\n101,203,1,USD,d,\n101,201,1,USD,e,g\n201,101,5000000,USD,f,g\n",
+	submit(1, "101,201,1,USD,=1+1,\n301,201,1,USD,=1+1,\n101,999,1,USD,c,\n101,203,1,USD,d,\n101,201,1,USD,e,g\n201,101,5000000,USD,f,g\n\n",
 		"--out", results, "--receipts", receipts)
 	rows := readRows(t, results)
 	for index, expected := range []string{"settled", "settled", "unknown_account", "asset_mismatch", "group_failed", "insufficient_funds"} {

@@ -22,7 +22,7 @@ func TestFileIsNotRefusedForWhatOnlyANodeKnows(t *testing.T) {
 	directory := t.TempDir()
 	requireNoError(t, devnet.Init(directory, devnettest.NewInitOptions(t, 4)))
 	payments := writeTemporaryFile(t, "payments.csv", paymentHeader+
-		"901,902,1500.125,KWD,K-1,\n901,902,2.5,KWD,K-2,\n101,201,100.00,USD,TRADE-1,g\n203,103,90.00,EUR,TRADE-1,g\n")
+		"901,902,1500.125,KWD,K-1,\n901,902,2.5,KWD,K-2,\n101,201,100.00,USD,TRADE-1,g\n203,103,90.00,EUR,TRADE-1,g\n\n")
 	output := devnettest.Run(t, 0, "transfer", "submit", payments, "--devnet", directory, "--dry-run")
 	expectText(t, output.Stdout+output.Stderr, "1502.625", "no node answered", "decimal places were not checked")
 	expectText(t, devnettest.Run(t, 1, "transfer", "submit", payments, "--devnet", directory, "--timeout", "1s").Stderr, "the ledger does not answer")

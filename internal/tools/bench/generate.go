@@ -128,8 +128,9 @@ func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
 		offset := strconv.Itoa(millisecond)
 		for g.rowCount < dueCount {
 			size, group := 1, ""
-			if totalCount-g.rowCount >= 2 && g.random.Float64() < groupProbability {
-				size = min(2+int(g.random.ExpFloat64()*1.44), types.MaxGroupTransfers, totalCount-g.rowCount)
+			// The last row stands alone, because transfer submit refuses a file that may end inside a group.
+			if totalCount-g.rowCount > 2 && g.random.Float64() < groupProbability {
+				size = min(2+int(g.random.ExpFloat64()*1.44), types.MaxGroupTransfers, totalCount-g.rowCount-1)
 				group = "g" + strconv.Itoa(g.rowCount+1)
 			}
 			// The rows of a group alternate in direction between two firms, as in delivery versus payment.

@@ -15,12 +15,13 @@ import (
 
 const demoValidatorCount = 4
 
-// demoPayments uses the sample accounts of a devnet.
+// demoPayments uses the sample accounts of a devnet. The empty line shows that its last group is complete.
 const demoPayments = `debit_account,credit_account,amount,asset,reference,group
 101,201,1250.00,USD,INV-1001,
 301,401,99.95,USD,INV-1002,
 101,202,10800.00,USD,FX-77-USD,FX-77
 203,103,10000.00,EUR,FX-77-EUR,FX-77
+
 `
 
 const demoNextSteps = `

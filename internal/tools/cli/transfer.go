@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -44,7 +43,7 @@ type transferSubmission struct {
 	resultsPath       string
 	receiptsDirectory string
 	receiptSetPath    string
-	decimalSeparator  string
+	layoutFlags       *layoutFlags
 	isDryRun          bool
 }
 
@@ -56,6 +55,9 @@ func newTransferSubmitCommand() *cobra.Command {
 		Long: `Validates a whole payment file, then settles it. The file has the columns debit_account,
 credit_account, amount, asset and reference, and optionally group. A row whose reference was
 executed before returns that first outcome, so after any interruption, run the same file again.
+
+Nothing is guessed: declare an export's other columns, comments and placeholders by flags, or once
+in a table [layouts.NAME] of the client config. A refusal prints the flag and the line to add.
 
 Exit status 0: every row settled, now or earlier.
 Exit status 1: some rows did not settle, or their outcome is unknown.
@@ -70,7 +72,7 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
 	addFileFlag(s.command, &s.receiptSetPath, "receipt-set", receiptSetExtension, "write all receipts as one compact set to this `FILE`")
 	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
-	registerDecimalSeparatorFlag(s.command.Flags(), &s.decimalSeparator)
+	s.layoutFlags = addLayoutFlags(s.command)
 	return s.command
 }
 
@@ -94,7 +96,7 @@ func (s *transferSubmission) submitFile(path string) error {
 
 // validateFile reports a fault in the file before it reports that no node answers.
 func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.Config, path string) (*payment.File, error) {
-	decimalSeparator, err := parseDecimalSeparator(s.decimalSeparator)
+	options, err := s.layoutFlags.buildOptions(clientConfig.Layouts)
 	if err != nil {
 		return nil, newUsageError(err)
 	}
@@ -108,10 +110,10 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	if networkErr != nil {
 		assets = devnet.ListAssets(clientConfig.Genesis)
 	}
-	options := tablefile.Options{DecimalSeparator: decimalSeparator, Assets: assets, IsAssetListPartial: networkErr != nil}
+	options.Assets, options.IsAssetListPartial = assets, networkErr != nil
 	file, err := payment.ReadFile(path, options, clientConfig.Keys)
 	if err != nil {
-		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
+		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", s.layoutFlags.addLayoutAdvice(err)))
 	}
 	if networkErr == nil {
 		networkErr = file.FindOwners(s.command.Context(), c)

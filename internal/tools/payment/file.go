@@ -120,6 +120,14 @@ func (f *File) ListWarnings() []string {
 	if len(f.Layout.IgnoredColumns) > 0 {
 		warnings = append(warnings, fmt.Sprintf("the columns %q are ignored", f.Layout.IgnoredColumns))
 	}
+	if f.Layout.CommentCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("lines that start with a comment prefix are not paid; the file has %d", f.Layout.CommentCount))
+	}
+	if excessCount, first := tablefile.CountExcessLookalikes(f.Rows, f.getSigner); excessCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("line %d: reference %q exceeds the limit of %d lookalikes of one reference in a reference window. "+
+			"Rows beyond that limit: %d. Each further %[3]d of one reference wait for another window; clearly different references avoid that",
+			first.Line, first.Reference, types.MaxLookalikes, excessCount))
+	}
 	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return !slices.Contains(f.declaredAssets, row.Asset) }); index >= 0 {
 		format := "line %d: the ledger has no asset %s, so its rows cannot settle"
 		if f.isAssetListPartial {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/big"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // maxListedRows bounds the rows that a report lists one by one.
@@ -54,31 +52,9 @@ func (f *File) WritePreview(output io.Writer) error {
 // writeTotals writes one line with row count and sum for each label. Rows with one label have one asset code, but
 // inferred decimal places can differ among them.
 func (f *File) writeTotals(table io.Writer, getLabel func(index int) string) {
-	type total struct {
-		rowCount int
-		// sums is indexed by decimal places. A sum of amounts can exceed 64 bits.
-		sums [types.MaxAssetDecimals + 1]big.Int
-	}
-	totals, amount := map[string]*total{}, new(big.Int)
-	for index := range f.Rows {
-		label := getLabel(index)
-		if totals[label] == nil {
-			totals[label] = new(total)
-		}
-		totals[label].rowCount++
-		sum := &totals[label].sums[f.Rows[index].Asset.GetDecimals()]
-		sum.Add(sum, amount.SetUint64(uint64(f.Rows[index].Amount)))
-	}
+	totals := tablefile.SumRows(f.Rows, getLabel)
 	for _, label := range slices.Sorted(maps.Keys(totals)) {
-		entry, sum, maxDecimals := totals[label], new(big.Rat), 0
-		for decimals := range entry.sums {
-			if entry.sums[decimals].Sign() > 0 {
-				scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
-				sum.Add(sum, new(big.Rat).SetFrac(&entry.sums[decimals], scale))
-				maxDecimals = decimals
-			}
-		}
-		fmt.Fprintf(table, "%s\t%d\t%s\n", label, entry.rowCount, sum.FloatString(maxDecimals))
+		fmt.Fprintf(table, "%s\t%d\t%s\n", label, totals[label].RowCount, totals[label].FormatSum())
 	}
 }
 

@@ -19,15 +19,15 @@ type Account struct {
 // ReadAccounts reads a file with the columns account, firm, asset and balance.
 func ReadAccounts(input io.Reader, options Options) ([]Account, error) {
 	const idColumn, firmColumn, codeColumn = 0, 1, 2
-	columns := []column{{name: "account"}, {name: "firm"}, {name: "asset"}, {name: "balance", isQuantity: true}}
+	columns := []column{{name: "account", kind: numberKind}, {name: "firm"}, {name: "asset", kind: assetKind}, {name: "balance", kind: quantityKind}}
 	var accounts []Account
-	assets, firms := newAssetTable(options.Assets), FirmNames{}
+	firms := FirmNames{}
 	lines, supplies := map[types.AccountID]int{}, map[types.Asset]types.Amount{}
 	_, err := readTable(input, columns, options, func(table *tableReader) error {
 		account := Account{
 			ID:    types.AccountID(table.parseIdentifier(idColumn)),
 			Firm:  table.parseFirm(firmColumn, firms),
-			Asset: table.parseAsset(codeColumn, assets),
+			Asset: table.parseAsset(codeColumn),
 		}
 		account.Balance = types.Amount(table.parseQuantity(int(account.Asset.GetDecimals())))
 		if table.rowError != nil {

@@ -74,6 +74,7 @@ func TestAmountThatAnUnquotedCommaMayHaveSplitIsRefused(t *testing.T) {
 	expectRefusals(t, []refusalCase{
 		{amountLastHeader + "group\n1,2,USD,a,4,750.00\n", 2, cause},
 		{amountLastHeader + "memo\n1,2,USD,a,1.50,rent\n1,2,USD,b,4,750\n", 3, cause},
+		{amountLastHeader + "group\n1,2,USD,a,4,1\n1,2,USD,b,4.50,1\n\n", 2, cause},
 		{amountLastHeader + "memo\n1,2,USD,a,4,50\n", 2, cause},
 		{amountLastHeader + "memo\n1,2,USD,a,1.234,50\n", 2, cause},
 		{amountLastHeader + "memo,note\n1,2,INR,a,0.50\n1,2,INR,b,1,00,000\n", 3, cause},
@@ -85,19 +86,18 @@ func TestAmountThatAnUnquotedCommaMayHaveSplitIsRefused(t *testing.T) {
 	_, err = ReadValidators(strings.NewReader("validator,firm,power,note\nv0,a,1,000\n"), Options{})
 	expectRefusal(t, err, 2, cause)
 	expectTotals(t, map[string]types.Amount{
-		amountLastHeader + "group\n1,2,USD,a,4.00,750\n1,2,USD,b,\"4\",750\n1,2,USD,c,4, 750\n": 1200,
-		amountLastHeader + "group\n1,2,USD,a,4,1\n1,2,USD,b,4.50,1\n":                           850,
-		"debit_account,credit_account,asset,amount,reference,memo\n1,2,USD,4,750,\n":            400,
-		"debit_account,amount,credit_account,asset,reference\n1,4,750,USD,a\n":                  400,
+		amountLastHeader + "group\n1,2,USD,a,4.00,750\n1,2,USD,b,\"4\",750\n1,2,USD,c,4, 750\n\n": 1200,
+		"debit_account,credit_account,asset,amount,reference,memo\n1,2,USD,4,750,\n":              400,
+		"debit_account,amount,credit_account,asset,reference\n1,4,750,USD,a\n":                    400,
 	})
 }
 
 func TestGroupThatMayHaveLostALegIsRefused(t *testing.T) {
 	expectRefusals(t, []refusalCase{
-		{addColumn("Group ID", "DVP-1"), 2, "rename it to group"},
-		{addColumn("atomicBatch", "1"), 2, "rename it to group"},
-		{addColumn("Gruppe", "1"), 2, "rename it to group"},
-		{addColumn("Group name", "DVP-1"), 2, "rename it to group"},
+		{addColumn("Group ID", "DVP-1"), 2, "--column group=NAME"},
+		{addColumn("atomicBatch", "1"), 2, "--column group=NAME"},
+		{addColumn("Gruppe", "1"), 2, "--column group=NAME"},
+		{addColumn("Group name", "DVP-1"), 2, "--column group=NAME"},
 		{groupHeader + "1,2,5,USD,a,DVP-1\n2,1,5,EUR,b,\n", 2, "only one row"},
 		{groupHeader + "1,2,5,USD,a,\n2,1,5,EUR,b,DVP-1\n", 3, "only one row"},
 		{groupHeader + "1,2,5,USD,a,DVP-1\n2,1,5,EUR,b,DVP-2\n", 2, "only one row"},
@@ -105,27 +105,7 @@ func TestGroupThatMayHaveLostALegIsRefused(t *testing.T) {
 		{groupHeader + "1,2,5,USD,a,07\n1,2,5,USD,b,07\n1,2,5,USD,c,7\n1,2,5,USD,d,7\n", 4, "another spelling"},
 		{groupHeader + "1,2,5,USD,a,#N/A\n1,2,5,USD,b,#N/A\n", 2, "error value"},
 	})
-	expectTotals(t, map[string]types.Amount{groupHeader + "1,2,5,USD,a,g\n": 500, groupHeader + "1,2,5,USD,a,g\n1,2,5,USD,b,g\n1,2,5,USD,c\n": 1500})
-}
-
-func TestColumnThatSaysHowOrWhenToPayIsRefused(t *testing.T) {
-	var cases []refusalCase
-	for name, cell := range map[string]string{
-		"value_date": "2030-01-01", "VALUEDATE": "47484", "Execution Time": "17:00", "payOn": "Friday", "not_before": "tomorrow", "Valuta": "morgen",
-		"status": "cancelled", "hold": "x", "FX rate": "1.1", "fee": "2", "Direction": "credit", "currency": "EUR", "repeat": "monthly",
-		"Termín": "1.2.2030", "": "2030-01-01", "OK?": "no",
-	} {
-		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
-	}
-	expectRefusals(t, cases)
-	totals := map[string]types.Amount{}
-	for name, cell := range map[string]string{
-		"memo": "2030-01-01", "Notes": "Rent", "Invoice date": "2026-12-01", "created_at": "2026-12-01", "Beneficiary": "Acme", "Cost center": "4711",
-		"Account holder": "Acme", "Corporate client": "Acme", "value_date": "", "Group ID": "", "Currency": "usd", "": "1",
-	} {
-		totals[addColumn(name, cell)] = 1000
-	}
-	expectTotals(t, totals)
+	expectTotals(t, map[string]types.Amount{groupHeader + "1,2,5,USD,a,g\n1,2,5,USD,b,g\n1,2,5,USD,c\n": 1500})
 }
 
 func TestSeparatorThatMayMarkDecimalsNeedsEvidenceOfGrouping(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -54,25 +54,6 @@ func TestLineEndsMayBeMixed(t *testing.T) {
 	}
 }
 
-func TestColumnIsIgnoredOnlyIfItsNameSaysThatItIsInformation(t *testing.T) {
-	var cases []refusalCase
-	for name, cell := range map[string]string{
-		"invoice_status": "open", "Invoice due date": "2031-03-01", "Invoice paid": "x", "Invoice approved": "-", "Status description": "on hold",
-		"Status name": "stopped", "Notes": "hold", "Invoice": "cancelled", "Anweisung": "nicht zahlen", "Handling": "wait for the goods", "": "do not pay",
-		"Gesperrt": "1", "Paid yes/no": "x", "Zahlen ja/no": "no", "Customer": "2031-03-01", "Client instruction": "wait", "Pay beneficiary": "later",
-	} {
-		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
-	}
-	expectRefusals(t, append(cases, refusalCase{addColumn("Notes", "no"), 2, `"Notes", has "no", which may say how or when to pay`}))
-	totals := map[string]types.Amount{}
-	for name, cell := range map[string]string{
-		"Notes memo": "no", "Status memo": "hold", "Invoice no.": "4711", "Date created": "2026-12-01", "Description": "Rent", "Customer ID": "C-1", "IBAN": "DE02", "Trade ID": "7", "#": "1",
-	} {
-		totals[addColumn(name, cell)] = 1000
-	}
-	expectTotals(t, totals)
-}
-
 func TestAmountsWithThreeDecimalPlacesAreReadInLinearTime(t *testing.T) {
 	const rowCount = 50_000 // A search from each row takes over ten minutes.
 	deadline := time.Now().Add(time.Minute)
@@ -111,26 +92,9 @@ func TestSplitDecimalCommaIsRefusedBesideDecimalPoints(t *testing.T) {
 	}
 	expectRefusals(t, cases)
 	expectTotals(t, map[string]types.Amount{
-		amountLastHeader + "Customer ID\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n": 1650,
-		amountLastHeader + "Invoice\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n":     1650,
-		amountLastHeader + "memo\n1,2,USD,a,12.50,11\n1,2,USD,b,4,4711\n":      1650,
-		amountLastHeader + "memo\n1,2,USD,a,12.50,11\n1,2,USD,b,\"4\",75\n":    1650,
+		amountLastHeader + "memo\n1,2,USD,a,12.50,11\n1,2,USD,b,4,4711\n":   1650,
+		amountLastHeader + "memo\n1,2,USD,a,12.50,11\n1,2,USD,b,\"4\",75\n": 1650,
 	})
-}
-
-func TestRecordWordDoesNotMakeAnUnknownColumnInformation(t *testing.T) {
-	var cases []refusalCase
-	for name, cell := range map[string]string{
-		"Invoice blocked": "X", "Invoice disputed": "Y", "Rejected invoice": "1", "Invoice maturity": "2031-03-01", "Stop issued": "X", "Created in error": "Y",
-	} {
-		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
-	}
-	expectRefusals(t, cases)
-	totals := map[string]types.Amount{}
-	for name, cell := range map[string]string{"Invoice": "4711", "Invoice #": "4711", "Invoice ref": "A-1", "Supplier invoice": "A-1", "Invoice total": "10.00", "Created by": "desk", "Last modified by": "desk"} {
-		totals[addColumn(name, cell)] = 1000
-	}
-	expectTotals(t, totals)
 }
 
 func TestDataRowWithAnotherSeparatorAboveTheHeaderIsRefused(t *testing.T) {
@@ -148,36 +112,34 @@ func TestTitleWithCommasIsNoDataRow(t *testing.T) {
 	})
 }
 
-func TestInvoiceNumberMayResembleADate(t *testing.T) {
-	expectTotals(t, map[string]types.Amount{
-		addColumn("Invoice No", "27-01-0042"): 1000, addColumn("Invoice number", "1/27/0042"): 1000, addColumn("Created at (UTC)", "2026-12-01"): 1000,
-	})
-}
-
-func TestYesOrNoColumnIsNoIdentifier(t *testing.T) {
-	expectRefusals(t, []refusalCase{
-		{addColumn("Pagar (sí/no)", "N"), 2, "how or when to pay"}, {addColumn("Bloccato sì o no", "1"), 2, "how or when to pay"},
-		{addColumn("Blocked (Y=yes N=no)", "Y"), 2, "how or when to pay"},
-		{addColumn("Blocked (yes/no)", "Y"), 2, "how or when to pay"}, {addColumn("Disputed, yes or no", "1"), 2, "how or when to pay"},
-	})
-}
-
 func TestGroupedAmountWithASplitFractionIsRefusedBeforeAnyColumn(t *testing.T) {
 	const rows = "\n1,2,USD,a,12.50,Acme\n1,2,"
 	expectRefusals(t, []refusalCase{
 		{amountLastHeader + "Payee" + rows + "USD,b,4.750,00\n", 3, "one number"},
 		{amountLastHeader + "memo" + rows + "USD,b,4.750,-\n", 3, "one number"},
 		{amountLastHeader + "memo" + rows + "USD,b,4,75\u00a0usd\n", 3, "one number"},
+		{amountLastHeader + "memo" + rows + "KWD,b,4.750,12\n", 3, "one number"},
 	})
-	expectTotals(t, map[string]types.Amount{
-		amountLastHeader + "Payee" + rows + "KWD,b,4.750,12\n": 6000, amountLastHeader + "Payee" + rows + "USD,b,4.750,4711\n": 1725,
-	})
+	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo" + rows + "USD,b,4.750,4711\n": 1725})
 }
 
 func TestSplitFractionIsRefusedBeforeAnIdentifierColumn(t *testing.T) {
-	var violation error
-	if rows, err := readTransfers(amountLastHeader+"Customer ID\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n", Options{}); err == nil {
-		violation = fmt.Errorf("4,75 was read as %d minor units", rows[1].Amount)
+	for _, decimalSeparator := range []byte{0, '.'} {
+		options := Options{DecimalSeparator: decimalSeparator, Declared: client.FileLayout{IgnoredColumns: []string{"Customer ID"}}}
+		_, err := readTransfers(amountLastHeader+"Customer ID\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n", options)
+		expectRefusal(t, err, 3, "one number")
 	}
-	knownissue.ExpectFailure(t, "split-amount-before-identifier", violation)
+}
+
+func TestWholeAmountIsPaidIfTheRowHasNoOtherReading(t *testing.T) {
+	totals := map[string]types.Amount{
+		"reference,asset,amount,debit_account,credit_account,memo\na,USD,500,101,201,rent\n": 50000,
+		"debit_account,credit_account,asset,amount,reference,memo\n1,2,USD,500,10045,rent\n": 50000,
+		"debit_account,credit_account,amount,reference,asset,memo\n1,2,500,12,KWD,rent\n":    500000,
+		amountLastHeader + "memo\n1,2,JPY,a,500,12\n":                                        500,
+	}
+	for _, memo := range []string{"2027 annual fee", "1st instalment", "2nd", "3 chairs", "100 chairs", "10% deposit", "1000", "-"} {
+		totals[amountLastHeader+"description\n1,2,USD,a,500,"+memo+"\n"] = 50000
+	}
+	expectTotals(t, totals)
 }

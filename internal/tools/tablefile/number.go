@@ -89,15 +89,13 @@ func classifyDecimal(text string) byte {
 
 // parseQuantity returns the current row's quantity in minor units.
 func (t *tableReader) parseQuantity(decimalPlaces int) uint64 {
+	t.recordCellError(t.quantityColumn, t.checkSplitQuantity(decimalPlaces))
 	units, err := t.readQuantity(decimalPlaces)
 	t.recordCellError(t.quantityColumn, err)
 	return units
 }
 
 func (t *tableReader) readQuantity(decimalPlaces int) (uint64, error) {
-	if err := t.checkSplitFraction(decimalPlaces); err != nil {
-		return 0, err
-	}
 	number, err := t.readDecimal(t.getCell(t.quantityColumn), decimalPlaces)
 	if err != nil {
 		return 0, err
@@ -131,7 +129,7 @@ func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, erro
 		return withPoint, nil
 	default:
 		return decimal{}, errors.New("is ambiguous: no other number in the file shows whether the separator marks decimals or thousands; " +
-			"remove the digit grouping, or pass --decimal-separator")
+			"remove the digit grouping, or pass " + t.formatDecimalDeclaration())
 	}
 }
 
@@ -161,7 +159,7 @@ func (t *tableReader) checkGrouping(text string, number decimal, decimalPlaces i
 		return nil
 	}
 	return fmt.Errorf("is ambiguous: it is %s with the decimal separator %q that line %d uses, but no other number in the file has digit grouping; "+
-		"remove the digit grouping, or pass --decimal-separator", number.whole, t.layout.DecimalSeparator, t.decimalLine)
+		"remove the digit grouping, or pass %s", number.whole, t.layout.DecimalSeparator, t.decimalLine, t.formatDecimalDeclaration())
 }
 
 // findDecimalSeparator searches from the current row on for a quantity that determines the decimal separator.

@@ -5,6 +5,7 @@ package tablefile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -55,6 +57,12 @@ type Options struct {
 	// IsAssetListPartial lets a payment in another asset have the decimal places that its amount needs. Such
 	// rows are only for display.
 	IsAssetListPartial bool
+	// Declared is the layout of a payment file. The caller converts its decimal separator to DecimalSeparator.
+	Declared client.FileLayout
+	// Expected is checked by ReadPayments.
+	Expected ControlTotals
+	// isDeclarable is set for a payment file, whose refusals name the declaration that would end them.
+	isDeclarable bool
 }
 
 // Layout reports how a file was read.
@@ -63,18 +71,37 @@ type Layout struct {
 	HeaderLine int
 	// DecimalSeparator is zero if no number in the file has one.
 	DecimalSeparator byte
-	IgnoredColumns   []string
+	// IgnoredColumns are those that are not read, although Options.Declared does not list them.
+	IgnoredColumns []string
+	CommentCount   int
 }
+
+// columnKind is the type of a column's cells.
+type columnKind int
+
+const (
+	textKind columnKind = iota
+	numberKind
+	assetKind
+	// quantityKind marks the column whose values determine the file's decimal separator.
+	quantityKind
+)
 
 // column describes one column of a file format.
 type column struct {
-	name       string
-	isOptional bool
+	name string
+	// declaredName replaces name in the header, unless it is empty.
+	declaredName string
+	kind         columnKind
+	isOptional   bool
 	// mayBeEmpty marks a required column whose cells may be empty.
 	mayBeEmpty bool
-	// isQuantity marks the column whose values determine the file's decimal separator.
-	isQuantity bool
 }
+
+func (c column) getHeaderName() string { return cmp.Or(c.declaredName, c.name) }
+
+// isRequiredInHeader holds for a declared optional column too: without its group column, a file would lose its atomicity.
+func (c column) isRequiredInHeader() bool { return !c.isOptional || c.declaredName != "" }
 
 // record is one non-empty row with trimmed cells.
 type record struct {
@@ -83,18 +110,34 @@ type record struct {
 	err   error
 	// isQuantityBare marks a quantity that an unquoted comma may have split.
 	isQuantityBare bool
+	lacksLineEnd   bool
+	// emptyLineCount is the number of empty rows between the previous record and this one.
+	emptyLineCount int
+	// unparsedMarker is the result of findMarker for a line that is not valid CSV.
+	unparsedMarker string
 }
 
 // tableReader iterates over the data rows of a file.
 type tableReader struct {
-	layout  Layout
-	columns []column
+	layout       Layout
+	columns      []column
+	declared     client.FileLayout
+	isDeclarable bool
+	assets       assetTable
 	// cellIndexes maps each column to its position in a row, or -1.
 	cellIndexes    []int
 	header         []string
 	quantityColumn int
+	// firstCellIndex is the position of the first column that has a name or is declared.
+	firstCellIndex int
 	source         *rowLimiter
-	csv            *csv.Reader
+	// lines is the buffer of csv, which adopts a bufio.Reader and reads whole lines. So lines can be skipped between records.
+	lines *bufio.Reader
+	csv   *csv.Reader
+	// skippedLineCount is the number of lines that csv has not seen.
+	skippedLineCount int
+	// emptyLineCount is the number of empty rows, each with a line end, since the last record.
+	emptyLineCount int
 	// decimalLine is the line that determined layout.DecimalSeparator, or 0 if Options did.
 	decimalLine int
 	// isSeparatorUndecidable is set once a search for the decimal separator has reached the end of the file.
@@ -111,36 +154,42 @@ type tableReader struct {
 	rowError error
 }
 
-// readTable calls handleRow for each data row and joins the errors of up to maxReportedErrors rows.
+// readTable finds the header, and calls readRows.
 func readTable(input io.Reader, columns []column, options Options, handleRow func(*tableReader) error) (Layout, error) {
 	table, err := newTableReader(input, columns, options)
 	if err != nil {
 		return Layout{}, err
 	}
+	err = table.readRows(handleRow)
+	return table.layout, err
+}
+
+// readRows calls handleRow for each data row and joins the errors of up to maxReportedErrors rows.
+func (t *tableReader) readRows(handleRow func(*tableReader) error) error {
 	var errs []error
 	rowCount := 0
-	for table.readNextRow() {
+	for t.readNextRow() {
 		rowCount++
-		err := table.checkRow()
+		err := t.checkRow()
 		if err == nil {
-			err = handleRow(table)
+			err = handleRow(t)
 		}
 		if err == nil {
 			continue
 		}
-		errs = append(errs, &LineError{table.current.line, err})
+		errs = append(errs, &LineError{t.current.line, t.addCommentAdvice(err)})
 		if len(errs) == maxReportedErrors {
 			errs = append(errs, fmt.Errorf("stopped after %d invalid rows", maxReportedErrors))
 			break
 		}
 	}
 	if rowCount == 0 {
-		return table.layout, &LineError{table.layout.HeaderLine, errNoDataRow}
+		return &LineError{t.layout.HeaderLine, errNoDataRow}
 	}
-	if table.usesDefaultSeparator {
-		table.layout.DecimalSeparator = '.'
+	if t.usesDefaultSeparator {
+		t.layout.DecimalSeparator = '.'
 	}
-	return table.layout, errors.Join(errs...)
+	return errors.Join(errs...)
 }
 
 func newTableReader(input io.Reader, columns []column, options Options) (*tableReader, error) {
@@ -151,7 +200,7 @@ func newTableReader(input io.Reader, columns []column, options Options) (*tableR
 	}
 	source := &rowLimiter{input: buffered}
 	start = bytes.Clone(start)
-	header, err := findHeader(start, columns)
+	header, err := findHeader(start, columns, options)
 	if err != nil {
 		return nil, err
 	}
@@ -163,12 +212,17 @@ func newTableReader(input io.Reader, columns []column, options Options) (*tableR
 			Separator: header.separator, HeaderLine: header.line,
 			DecimalSeparator: options.DecimalSeparator, IgnoredColumns: header.ignoredColumns,
 		},
-		columns:        columns,
-		cellIndexes:    header.cellIndexes,
-		quantityColumn: slices.IndexFunc(columns, func(c column) bool { return c.isQuantity }),
-		source:         source,
-		csv:            newCSVReader(source, header.separator),
+		columns:          columns,
+		cellIndexes:      header.cellIndexes,
+		quantityColumn:   slices.IndexFunc(columns, func(c column) bool { return c.kind == quantityKind }),
+		source:           source,
+		lines:            bufio.NewReader(source),
+		skippedLineCount: header.line - 1,
+		declared:         options.Declared,
+		isDeclarable:     options.isDeclarable,
+		assets:           newAssetTable(options.Assets),
 	}
+	table.csv = newCSVReader(table.lines, header.separator)
 	if err := table.checkTitleRows(start[:header.offset]); err != nil {
 		return nil, err
 	}
@@ -177,6 +231,9 @@ func newTableReader(input io.Reader, columns []column, options Options) (*tableR
 	table.header = slices.Clone(headerRecord.cells)
 	if headerRecord.err != nil {
 		return nil, &LineError{headerRecord.line, headerRecord.err}
+	}
+	for table.header[table.firstCellIndex] == "" && !containsColumnName(options.Declared.IgnoredColumns, getColumnName(table.header, table.firstCellIndex)) {
+		table.firstCellIndex++
 	}
 	return table, nil
 }
@@ -203,38 +260,56 @@ func (t *tableReader) readNextRow() (found bool) {
 // readRecord returns the next non-empty row. Its cells are valid until the next call.
 func (t *tableReader) readRecord() (record, bool) {
 	for !t.isAtEnd {
-		t.source.rowSize = 0
-		cells, err := t.csv.Read()
+		lineStart, err := t.skipLines()
+		marker := ""
+		if first, _ := utf8.DecodeRune(lineStart); first != '"' && (!isAlphanumeric(first) || first == 'R' || first == 'r') {
+			marker, _, _ = strings.Cut(findMarker(strings.TrimSpace(string(lineStart))), `"`)
+		}
+		var cells []string
+		if err == nil {
+			cells, err = t.csv.Read()
+		}
 		if err != nil {
 			t.isAtEnd = true
-			return t.describeReadError(err), !errors.Is(err, io.EOF)
+			return t.describeReadError(err, marker), !errors.Is(err, io.EOF)
 		}
-		line, _ := t.csv.FieldPos(0)
-		row := record{line: line + t.layout.HeaderLine - 1, cells: cells}
-		row.isQuantityBare = t.isQuantityBare(cells)
-		// The header has no data row of its own.
-		if hasLineBreak(cells) && t.countEnclosedRows(cells) > min(len(t.header), 1) {
-			row.err = errEnclosedRow
-		}
-		if len(cells) < len(t.header) && t.source.isInsideLine(t.csv.InputOffset()) {
-			row.err = fmt.Errorf("the file may be truncated: it ends after %d of the header's %d cells, without a line end; "+
-				"export or copy it again, or add a line end if this row is complete", len(cells), len(t.header))
-		}
-		isEmpty := true
-		for index, cell := range cells {
-			if !utf8.ValidString(cell) {
-				row.err = errNotUTF8
-			} else if strings.IndexByte(cell, 0) >= 0 {
-				row.err = errNULByte
-			}
-			cells[index] = trimCell(cell)
-			isEmpty = isEmpty && cells[index] == ""
-		}
-		if !isEmpty {
+		switch row, isEmpty := t.newRecord(cells); {
+		case isEmpty && row.lacksLineEnd: // It may be the start of a data row.
+		case isEmpty:
+			t.emptyLineCount++
+		case t.isCommentRow(&row) && !errors.Is(row.err, errEnclosedRow):
+			t.layout.CommentCount++
+		default:
+			row.emptyLineCount, t.emptyLineCount = t.emptyLineCount, 0
 			return row, true
 		}
 	}
 	return record{}, false
+}
+
+// newRecord checks and trims the cells that were just read.
+func (t *tableReader) newRecord(cells []string) (row record, isEmpty bool) {
+	line, _ := t.csv.FieldPos(0)
+	row = record{line: line + t.skippedLineCount, cells: cells, isQuantityBare: t.isQuantityBare(cells)}
+	row.lacksLineEnd = t.lines.Buffered() == 0 && t.source.lastByte != '\n'
+	// The header has no data row of its own.
+	if hasLineBreak(cells) && t.countEnclosedRows(cells) > min(len(t.header), 1) {
+		row.err = errEnclosedRow
+	} else if len(cells) < len(t.header) && row.lacksLineEnd {
+		row.err = fmt.Errorf("the file may be truncated: it ends after %d of the header's %d cells, without a line end; "+
+			"export or copy it again, or add a line end if this row is complete", len(cells), len(t.header))
+	}
+	isEmpty = true
+	for index, cell := range cells {
+		if !utf8.ValidString(cell) {
+			row.err = errNotUTF8
+		} else if strings.IndexByte(cell, 0) >= 0 {
+			row.err = errNULByte
+		}
+		cells[index] = trimCell(cell)
+		isEmpty = isEmpty && cells[index] == ""
+	}
+	return row, isEmpty
 }
 
 // trimCell removes the spaces around cell, except a no-break space that is the second half of a misdecoded letter.
@@ -247,11 +322,12 @@ func trimCell(cell string) string {
 	return trimmed
 }
 
-func (t *tableReader) describeReadError(err error) record {
+func (t *tableReader) describeReadError(err error, marker string) record {
 	if syntaxError, ok := errors.AsType[*csv.ParseError](err); ok {
 		return record{
-			line: syntaxError.StartLine + t.layout.HeaderLine - 1,
-			err:  fmt.Errorf("%w; enclose the whole cell in quotes and double each quote inside it", syntaxError.Err),
+			line:           syntaxError.StartLine + t.skippedLineCount,
+			unparsedMarker: strings.Trim(marker, string(t.layout.Separator)),
+			err:            fmt.Errorf("%w; enclose the whole cell in quotes and double each quote inside it", syntaxError.Err),
 		}
 	}
 	return record{line: max(t.current.line, t.layout.HeaderLine) + 1, err: err}
@@ -267,6 +343,9 @@ func (t *tableReader) checkRow() error {
 		return fmt.Errorf("the row has %d cells but the header has %d; enclose a cell that contains %q in quotes",
 			len(row.cells), len(t.header), t.layout.Separator)
 	}
+	if t.declared.HasFixedCellCount && len(row.cells) != len(t.header) {
+		return fmt.Errorf("the row has %d cells, but the layout declares that every row has the header's %d", len(row.cells), len(t.header))
+	}
 	if slices.Equal(row.cells, t.header) {
 		return errors.New("the header is repeated; delete this row")
 	}
@@ -279,7 +358,7 @@ func (t *tableReader) checkRow() error {
 		}
 		return fmt.Errorf("%s is empty; fill it in, or delete the row if it is a note", column.name)
 	}
-	return t.checkSplitQuantity()
+	return nil
 }
 
 // mayHaveSplitQuantity reports whether an unquoted comma inside the quantity could explain a surplus cell.
@@ -318,26 +397,23 @@ func (t *tableReader) recordCellError(column int, err error) {
 type rowLimiter struct {
 	input   io.Reader
 	rowSize int
-	// byteCount and lastByte describe all that was read.
-	byteCount int64
-	lastByte  byte
+	// lastByte is the last byte that was read.
+	lastByte byte
+	// err is the first error, which every later read repeats.
+	err error
 }
 
-// isInsideLine reports whether a record that ends at endOffset lacks a line end.
-func (l *rowLimiter) isInsideLine(endOffset int64) bool {
-	return endOffset == l.byteCount && l.lastByte != '\n'
-}
-
-func (l *rowLimiter) Read(buffer []byte) (int, error) {
-	if l.rowSize > maxRowSize {
-		return 0, errRowTooLong
+func (l *rowLimiter) Read(buffer []byte) (count int, _ error) {
+	if l.err == nil && l.rowSize > maxRowSize {
+		l.err = errRowTooLong
 	}
-	count, err := l.input.Read(buffer)
-	l.rowSize += count
-	if count > 0 {
-		l.byteCount, l.lastByte = l.byteCount+int64(count), buffer[count-1]
+	if l.err == nil {
+		count, l.err = l.input.Read(buffer)
 	}
-	return count, err
+	if l.rowSize += count; count > 0 {
+		l.lastByte = buffer[count-1]
+	}
+	return count, l.err
 }
 
 // lineEndNormalizer replaces each CR that no LF follows with LF.

@@ -1,8 +1,10 @@
 package tablefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -73,6 +75,29 @@ func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) s
 		spelling, _ := lookalike.FindExtendedSpelling(row.Reference)
 		return types.ReferenceQuery{Reference: lookalike.Fold(spelling), Terms: row.GetTerms()}
 	}, describeLookalike)
+}
+
+// CountExcessLookalikes returns the number of rows that follow types.MaxLookalikes lookalikes of their reference in
+// their firm, and the first of them. Each has to wait until an earlier one has left the reference window.
+func CountExcessLookalikes(rows []TransferRow, getFirm func(types.AccountID) string) (excessCount int, first *TransferRow) {
+	// Counters by hash exclude nearly every row first: a map of a million rows takes 60 MB.
+	seed, buckets, bucketSizes := maphash.MakeSeed(), make([]uint32, len(rows)), make([]uint32, len(rows)/8+1)
+	var buffer [lookalike.MaxFoldedLength]byte
+	for index := range rows {
+		buckets[index] = uint32(maphash.Bytes(seed, lookalike.AppendFolded(buffer[:0], rows[index].Reference)) % uint64(len(bucketSizes)))
+		bucketSizes[buckets[index]]++
+	}
+	counts := map[[2]string]int{}
+	for index := range rows {
+		if bucketSizes[buckets[index]] <= types.MaxLookalikes {
+			continue
+		}
+		key := [2]string{getFirm(rows[index].Debit), lookalike.Fold(rows[index].Reference)}
+		if counts[key]++; counts[key] > types.MaxLookalikes {
+			excessCount, first = excessCount+1, cmp.Or(first, &rows[index])
+		}
+	}
+	return excessCount, first
 }
 
 // findRepeatedKeys accepts a repeat for which describeRepeat returns nil.

@@ -43,12 +43,12 @@ func expectRefusal(t *testing.T, err error, expectedLine int, expectedCause stri
 
 var savedPaymentFiles = map[string]string{
 	"clean":                 paymentHeader + "1,2,1234.00,USD,a\n3,4,0.5,EUR,b\n",
-	"no final newline":      paymentHeader + "1,2,1234,USD,a\n3,4,.5,EUR,b",
+	"no final newline":      memoHeader + "1,2,1234,USD,a,\n3,4,.5,EUR,b,",
 	"BOM and CRLF":          "\ufeff" + strings.ReplaceAll(paymentHeader+"1,2,1234,USD,a\n3,4,0.50,EUR,b\n", "\n", "\r\n"),
 	"CR":                    strings.ReplaceAll("Title\n"+paymentHeader+"1,2,1234,USD,a\n3,4,0.50,EUR,b\n", "\n", "\r"),
 	"semicolons":            "Debit Account;Credit Account;Amount;Asset;Reference\n1;2;1.234;usd;a\n3;4;0,50;eur;b\n",
 	"sep line":              "sep=|\nDEBIT_ACCOUNT|CREDIT-ACCOUNT|AMOUNT|ASSET|REFERENCE\n1|2|1 234,00|USD|a\n3|4|0,5|EUR|b\n",
-	"tabs, empty column":    "\treference\tnote\tasset\tamount\tcreditAccount\tdebitAccount\n\ta\t\tUSD\t1'234.00\t2\t1\n\tb\tx\tEUR\t0.5\t4\t3\n",
+	"tabs, empty column":    "\treference\tmemo\tasset\tamount\tcreditAccount\tdebitAccount\n\ta\t\tUSD\t1'234.00\t2\t1\n\tb\tx\tEUR\t0.5\t4\t3\n",
 	"title and empty rows":  "Payments \"May\n,,,,\n\n" + paymentHeader + "\n1,2,\"1,234\",USD,a\n,,,,\n3,4,0.500,EUR,b\n \n",
 	"spaces and quotes":     "\"Debit\nAccount\", credit account , amount, asset, reference\n 1, \"2\", +1234\u00a0, USD , a \n'3,004,0.5,EUR,b\n",
 	"trailing separators":   paymentHeader + "1,2,1234,USD,a,\n3.0,4,0.5,EUR,b,,\n",
@@ -84,7 +84,7 @@ func TestAmountsAreExact(t *testing.T) {
 	}
 	for _, test := range tests {
 		options := Options{DecimalSeparator: test.decimalSeparator, Assets: testOptions.Assets}
-		actual, err := readTransfers(fmt.Sprintf("%s1,2,%q,%s,a", paymentHeader, test.amount, test.asset), options)
+		actual, err := readTransfers(fmt.Sprintf("%s1,2,%q,%s,a\n", paymentHeader, test.amount, test.asset), options)
 		if err != nil || actual[0].Amount != test.expected {
 			t.Errorf("%s %s: transfers = %v, error = %v, expected %d", test.amount, test.asset, actual, err, test.expected)
 		}
@@ -148,7 +148,7 @@ func TestReferencesAreUniqueWithinAFirm(t *testing.T) {
 }
 
 func TestAccentsInAReferenceHaveOneSpelling(t *testing.T) {
-	transfers, err := readTransfers(paymentHeader+"1,2,5,USD,Mu\u0308ller", Options{})
+	transfers, err := readTransfers(paymentHeader+"1,2,5,USD,Mu\u0308ller\n", Options{})
 	if err != nil || transfers[0].Reference != "M\u00fcller" {
 		t.Errorf("transfers = %v, error = %v", transfers, err)
 	}

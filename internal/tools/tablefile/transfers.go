@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -34,13 +33,13 @@ const (
 )
 
 var transferColumns = []column{
-	debitColumn:     {name: "debit_account"},
-	creditColumn:    {name: "credit_account"},
-	amountColumn:    {name: "amount", isQuantity: true},
-	assetColumn:     {name: "asset"},
+	debitColumn:     {name: "debit_account", kind: numberKind},
+	creditColumn:    {name: "credit_account", kind: numberKind},
+	amountColumn:    {name: "amount", kind: quantityKind},
+	assetColumn:     {name: "asset", kind: assetKind},
 	referenceColumn: {name: "reference"},
 	groupColumn:     {name: "group", isOptional: true},
-	offsetColumn:    {name: "offset_ms", isOptional: true},
+	offsetColumn:    {name: "offset_ms", kind: numberKind, isOptional: true},
 }
 
 // TransferRow is one data row of a payment file or a workload.
@@ -55,69 +54,95 @@ type TransferRow struct {
 	Offset time.Duration
 }
 
+// transferReader reads the rows of one payment file or workload.
+type transferReader struct {
+	table             *tableReader
+	options           Options
+	references        referenceReader
+	undeclaredColumns []undeclaredColumn
+	// group and groupSize are the label of the previous row, and the number of adjacent rows that have it.
+	group     string
+	groupSize int
+	// maxEmptyLinesInGroup is the largest number of empty rows between two rows of one group.
+	maxEmptyLinesInGroup int
+	// lastRecord is set if the last row lacks a line end.
+	lastRecord record
+}
+
 // ScanTransfers calls handleRow for each valid row. If it returns an error, the file is refused as a whole.
 func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow) error) (Layout, error) {
-	assets := newAssetTable(options.Assets)
-	previousGroup, groupSize := "", 0
-	var extraColumns extraColumnChecker
-	var references referenceReader
-	layout, err := readTable(input, transferColumns, options, func(table *tableReader) error {
-		row := TransferRow{Line: table.current.line, Group: table.getCell(groupColumn)}
-		if row.ContinuesGroup = row.Group != "" && row.Group == previousGroup; !row.ContinuesGroup {
-			previousGroup, groupSize = row.Group, 0
-		}
-		if groupSize++; groupSize == types.MaxGroupTransfers+1 {
-			return fmt.Errorf("group %.80q has more than %d rows", row.Group, types.MaxGroupTransfers)
-		}
-		if err := extraColumns.checkRow(table); err != nil {
-			return err
-		}
-		if lookalike.IsErrorValue(row.Group) {
-			table.recordCellError(groupColumn, lookalike.ErrErrorValue)
-		}
-		row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
-		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
-		row.Asset = table.parseAsset(assetColumn, assets)
-		if options.IsAssetListPartial && !slices.Contains(options.Assets, row.Asset) {
-			row.Asset = table.inferDecimals(row.Asset)
-		}
-		if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
-			table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
-		}
-		row.Reference = references.parseReference(table)
-		if text := table.getCell(offsetColumn); text != "" {
-			var err error
-			if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
-				err = errors.New("is ambiguous, because the file may use a point for digit grouping; write whole milliseconds with digits only")
-			}
-			table.recordCellError(offsetColumn, err)
-		}
-		if table.rowError != nil {
-			return table.rowError
-		}
-		if err := row.Validate(); err != nil {
+	return (&transferReader{options: options}).scanRows(input, handleRow)
+}
+
+func (r *transferReader) scanRows(input io.Reader, handleRow func(TransferRow) error) (Layout, error) {
+	columns, err := declareColumns(r.options.Declared)
+	if err != nil {
+		return Layout{}, err
+	}
+	r.options.isDeclarable = true
+	if r.table, err = newTableReader(input, columns, r.options); err != nil {
+		return Layout{}, err
+	}
+	r.undeclaredColumns = r.table.listUndeclaredColumns()
+	err = r.table.readRows(func(*tableReader) error {
+		row, err := r.parseRow()
+		if err != nil {
 			return err
 		}
 		return handleRow(row)
 	})
-	return layout, cmp.Or(err, references.checkRounding())
+	return r.table.layout, errors.Join(cmp.Or(err, r.references.checkRounding()), r.table.checkUndeclaredColumns(r.undeclaredColumns))
 }
 
-// ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a group that has probably lost a row to
-// sorting, a merged cell or another spelling of its label, which would remove atomicity silently.
+func (r *transferReader) parseRow() (TransferRow, error) {
+	table := r.table
+	row := TransferRow{Line: table.current.line}
+	recordUndeclaredCells(r.undeclaredColumns, &table.current)
+	if table.current.lacksLineEnd {
+		r.lastRecord = table.current
+		r.lastRecord.cells = slices.Clone(table.current.cells)
+	}
+	if err := r.parseGroup(&row); err != nil {
+		return row, err
+	}
+	row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
+	row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
+	row.Asset = table.parseAsset(assetColumn)
+	if r.options.IsAssetListPartial && !slices.Contains(r.options.Assets, row.Asset) {
+		row.Asset = table.inferDecimals(row.Asset)
+	}
+	if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
+		table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
+	}
+	row.Reference = r.references.parseReference(table)
+	if text := table.getCell(offsetColumn); text != "" {
+		var err error
+		if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
+			err = errors.New("is ambiguous, because the file may use a point for digit grouping; write whole milliseconds with digits only")
+		}
+		table.recordCellError(offsetColumn, err)
+	}
+	if table.rowError != nil {
+		return row, table.rowError
+	}
+	return row, cmp.Or(table.checkCommentMarker(), row.Validate())
+}
+
+// ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a file whose truncation could change a
+// payment, and a group that has probably lost a row to sorting, a merged cell or another spelling of its label.
 func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, error) {
 	// One growing slice would allocate five times its final size.
 	const chunkRowCount = 1024
 	var chunks [][]TransferRow
 	rowCount := 0
-	groups := groupStarts{}
-	layout, err := ScanTransfers(input, options, func(row TransferRow) error {
+	groups, reader := groupStarts{}, &transferReader{options: options}
+	layout, err := reader.scanRows(input, func(row TransferRow) error {
 		if rowCount == MaxPaymentRowCount {
 			return fmt.Errorf("the file has more than %d rows; split it", MaxPaymentRowCount)
 		}
 		if row.Group != "" && !row.ContinuesGroup {
 			if err := groups.addGroup(&row); err != nil {
-				return err
+				return reader.addEmptyGroupAdvice(err, row.Group)
 			}
 		}
 		if rowCount%chunkRowCount == 0 {
@@ -128,44 +153,14 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 		return nil
 	})
 	rows := slices.Concat(chunks...)
-	if err == nil {
-		err = checkGroupSizes(rows)
+	if err != nil {
+		return rows, layout, err
 	}
-	return rows, layout, err
-}
-
-type groupStart struct {
-	label string
-	line  int
-}
-
-// groupStarts has the first row of each group, by its folded label.
-type groupStarts map[string]groupStart
-
-func (s groupStarts) addGroup(row *TransferRow) error {
-	key := lookalike.Fold(row.Group)
-	switch first, isUsed := s[key]; {
-	case !isUsed:
-		s[key] = groupStart{row.Group, row.Line}
-		return nil
-	case first.label == row.Group:
-		return fmt.Errorf("group %.80q starts on line %d, but other rows lie between; make its rows adjacent", row.Group, first.line)
-	default:
-		return fmt.Errorf("group %+.80q is another spelling of %+.80q on line %d; spell the label of one group alike, and those of two clearly differently",
-			row.Group, first.label, first.line)
+	if err := options.Expected.checkRows(rows); err != nil {
+		return rows, layout, err
 	}
-}
-
-// checkGroupSizes refuses a group of one row in a file of several.
-func checkGroupSizes(rows []TransferRow) error {
-	var errs []error
-	for index := 0; index < len(rows) && len(rows) > 1 && len(errs) < maxReportedErrors; index++ {
-		if row := &rows[index]; row.Group != "" && !row.ContinuesGroup && (index+1 == len(rows) || !rows[index+1].ContinuesGroup) {
-			errs = append(errs, &LineError{row.Line, fmt.Errorf(
-				"group %.80q has only one row; repeat the label on every row of the group, or remove it from a payment that stands alone", row.Group)})
-		}
-	}
-	return errors.Join(errs...)
+	last := &rows[len(rows)-1]
+	return rows, layout, errors.Join(reader.checkLastCell(last), cmp.Or(reader.checkGroupSizes(rows), reader.checkLastGroup(last, len(rows))))
 }
 
 // ParseOffset parses the offset_ms cell of a workload or a fault schedule.
@@ -179,6 +174,13 @@ func ParseOffset(text string) (time.Duration, error) {
 
 func (t *tableReader) mayGroupWithPoint(text string) bool {
 	return strings.Contains(text, ".") && t.mayUseDecimalComma() && (t.layout.DecimalSeparator == ',' || t.layout.Separator == ';')
+}
+
+func (t *tableReader) mayUseDecimalComma() bool {
+	if t.layout.DecimalSeparator == 0 {
+		t.findDecimalSeparator()
+	}
+	return t.layout.DecimalSeparator != '.'
 }
 
 // inferDecimals returns asset with the decimal places that the current row's amount needs, if there are any.
@@ -204,9 +206,9 @@ func newAssetTable(declared []types.Asset) assetTable {
 	return assets
 }
 
-func (t *tableReader) parseAsset(column int, assets assetTable) types.Asset {
+func (t *tableReader) parseAsset(column int) types.Asset {
 	code := strings.ToUpper(t.getCell(column))
-	if asset, isDeclared := assets[code]; isDeclared {
+	if asset, isDeclared := t.assets[code]; isDeclared {
 		return asset
 	}
 	asset, err := types.NewAsset(code, DefaultDecimals)

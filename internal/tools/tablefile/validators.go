@@ -18,7 +18,7 @@ type Validator struct {
 // ReadValidators reads a file with the columns validator, firm and power.
 func ReadValidators(input io.Reader, options Options) ([]Validator, error) {
 	const nameColumn, firmColumn = 0, 1
-	columns := []column{{name: "validator"}, {name: "firm"}, {name: "power", isQuantity: true}}
+	columns := []column{{name: "validator"}, {name: "firm"}, {name: "power", kind: quantityKind}}
 	var validators []Validator
 	firms, lines := FirmNames{}, map[string]int{}
 	_, err := readTable(input, columns, options, func(table *tableReader) error {

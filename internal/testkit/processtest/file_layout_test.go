@@ -1,0 +1,50 @@
+package processtest
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+)
+
+const exportLayout = `
+[layouts.erp]
+columns = { reference = "Beleg", debit_account = "Soll", credit_account = "Haben", amount = "Betrag", asset = "Währung" }
+decimal_separator = "comma"
+comment_prefixes = ["//"]
+literal_markers = ["#"]
+empty_groups = ["-"]
+no_final_line_end = true
+`
+
+func TestExportIsPaidByItsDeclaredLayout(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnettest.NewInitOptions(t, 1))
+	configPath := filepath.Join(cluster.Directory, devnet.ClientConfigFileName)
+	config, err := os.ReadFile(configPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(configPath, append(config, exportLayout...), 0o600))
+	path := writeTemporaryFile(t, "export.csv", "Beleg;Soll;Haben;Betrag;Währung;UETR;group\n#1;101;102;1.250;USD;x;-\n//#2;101;102;7;USD;y;-\n#3;101;102;3;USD;z;-")
+	submitFile := func(expectedExitCode int, flags string) string {
+		return runCommand(t, expectedExitCode, "transfer submit %s --config %s "+flags, path, configPath)
+	}
+	expectText(t, submitFile(2, "--layout other"), `its layouts are ["erp"]`)
+	expectText(t, submitFile(2, "--layout erp"), "--ignore-column UETR (in a layout: ignored_columns = ['UETR'])", "[layouts.erp]")
+	expectText(t, submitFile(2, "--layout erp --ignore-column UETR --expect-rows 3"), "has 2 data rows")
+	submitFile(0, "--layout erp --ignore-column UETR --expect-rows 2 --expect-total USD=1253")
+	submitFile(0, "--column reference=Beleg --column debit_account=Soll --column credit_account=Haben --column amount=Betrag --column asset=Währung "+
+		"--ignore-column UETR --decimal-separator comma --comment-prefix // --literal-marker # --empty-group - --no-final-line-end --fixed-cell-count")
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "998747.00")
+}
+
+func TestStatementShowsItsPeriodAndRefusesAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	options := devnettest.NewInitOptions(t, 1)
+	options.Overrides = append(options.Overrides, "index.statements=true")
+	cluster := devnettest.Start(t, options)
+	const statement = "account statement 101 --start 2020-01-31 --end %s --devnet %s"
+	expectText(t, runCommand(t, 2, statement, "2020-01-31", cluster.Directory), "pass --end 2020-02-01")
+	expectText(t, runCommand(t, 0, statement, "2999-01-01", cluster.Directory), "2020-01-31T00:00:00.000Z,101,opening", "2999-01-01T00:00:00.000Z,101,closing")
+}

@@ -1,0 +1,122 @@
+package tablefile
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+)
+
+// maxQuantityCellCount is the number of cells that the commas of the largest quantity make.
+const maxQuantityCellCount = 10
+
+var (
+	// unitPattern matches what can follow an amount: symbols, one abbreviation, or a remark in parentheses.
+	unitPattern    = regexp.MustCompile(`^\PL*(\pL{1,3}\.?)?$|^\pZ*\(`)
+	ordinalPattern = regexp.MustCompile(`(?i)^(st|nd|rd|th)\b`)
+)
+
+// isQuantityBare reports whether the quantity of the record that was just read is followed by a comma and
+// another cell, with no quote or space between them.
+func (t *tableReader) isQuantityBare(cells []string) bool {
+	if t.layout.Separator != ',' || t.quantityColumn < 0 || t.cellIndexes[t.quantityColumn]+1 >= len(cells) {
+		return false
+	}
+	index := t.cellIndexes[t.quantityColumn]
+	_, start := t.csv.FieldPos(index)
+	_, nextStart := t.csv.FieldPos(index + 1)
+	return nextStart == start+len(cells[index])+1
+}
+
+// checkSplitQuantity refuses a row that has a second valid reading, in which the quantity includes the following cells
+// and the row omits as many at its end.
+func (t *tableReader) checkSplitQuantity(decimalPlaces int) error {
+	if !t.current.isQuantityBare || t.declared.HasFixedCellCount {
+		return nil
+	}
+	cells, first := t.current.cells, t.cellIndexes[t.quantityColumn]
+	for last := first + 1; last < min(len(cells), first+maxQuantityCellCount); last++ {
+		number := getLeadingNumber(cells[last])
+		// A dash stands for no decimal places, as in 4.750,-.
+		if isDash := cells[last] == "-" || cells[last] == "--"; number == "" && (!isDash || !strings.Contains(cells[first], ".")) {
+			break
+		}
+		joined := strings.Join(cells[first:last], ",") + "," + number
+		_, isGrouped := splitDecimal(joined, '.')
+		withComma, isDecimal := splitDecimal(joined, ',')
+		if !isGrouped && !isDecimal {
+			continue
+		}
+		assetCode, isValid := t.readShiftedRow(last - first)
+		if asset, isDeclared := t.assets[assetCode]; isDeclared {
+			decimalPlaces = int(asset.GetDecimals())
+		}
+		isNumber := strings.Contains(joined, ".") || isUnit(cells[last][len(number):], assetCode)
+		if isValid && isNumber && (isGrouped || len(withComma.fraction) <= decimalPlaces) {
+			return t.newSplitError(strings.Join(cells[first:last+1], ","))
+		}
+	}
+	return nil
+}
+
+// isUnit reports whether the digits before suffix are an amount, and not the start of a text such as "3 chairs".
+func isUnit(suffix, assetCode string) bool {
+	return (unitPattern.MatchString(suffix) && !ordinalPattern.MatchString(suffix)) ||
+		(assetCode != "" && strings.HasPrefix(strings.ToUpper(strings.TrimSpace(suffix)), assetCode))
+}
+
+// readShiftedRow reports whether the current row is valid if cellCount cells after the quantity are removed, and its asset then.
+func (t *tableReader) readShiftedRow(cellCount int) (assetCode string, isValid bool) {
+	for index, column := range t.columns {
+		cell, isShifted := t.getCell(index), t.cellIndexes[index] > t.cellIndexes[t.quantityColumn]
+		if isShifted {
+			cell = t.current.getCell(t.cellIndexes[index] + cellCount)
+		}
+		if isShifted && !t.fitsColumn(index, cell) {
+			return "", false
+		}
+		if column.kind == assetKind {
+			assetCode = strings.ToUpper(cell)
+		}
+	}
+	return assetCode, true
+}
+
+// fitsColumn reports whether cell could replace the current row's cell in column.
+func (t *tableReader) fitsColumn(column int, cell string) bool {
+	switch kind := t.columns[column].kind; {
+	case cell == "":
+		return t.columns[column].isOptional
+	case kind == numberKind:
+		return strings.Trim(cell, `0123456789.='"`) == ""
+	case kind == assetKind:
+		_, isDeclared := t.assets[strings.ToUpper(cell)]
+		_, isCurrentDeclared := t.assets[strings.ToUpper(t.getCell(column))]
+		return isDeclared || !isCurrentDeclared
+	default:
+		return true
+	}
+}
+
+func (t *tableReader) newSplitError(joined string) error {
+	err := fmt.Errorf("with what follows it, this may be the one number %.80q, split at an unquoted comma; "+
+		"enclose it in quotes, or write it with a decimal point and no comma", joined)
+	if !t.isDeclarable {
+		return err
+	}
+	return fmt.Errorf("%w. If no row of this export omits a cell, pass %s", err, formatSwitchDeclaration(FixedCellCountFlag))
+}
+
+// getLeadingNumber returns the digits and points that start cell, up to the last digit. Digits that only start a date
+// or an identifier, such as 2027-001, are no number.
+func getLeadingNumber(cell string) string {
+	suffix := strings.TrimLeft(cell, "0123456789.")
+	number := strings.TrimRight(strings.TrimSuffix(cell, suffix), ".")
+	if end := strings.IndexFunc(suffix, unicode.IsSpace); end >= 0 {
+		suffix = suffix[:end]
+	}
+	if isDigits(number) && strings.ContainsAny(suffix, "0123456789") {
+		return ""
+	}
+	return number
+}

@@ -1,0 +1,47 @@
+package tablefile
+
+import (
+	"math/big"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Total is the exact sum of some rows.
+type Total struct {
+	RowCount int
+	// sums is indexed by decimal places. A sum of amounts can exceed 64 bits.
+	sums [types.MaxAssetDecimals + 1]big.Int
+}
+
+// SumRows returns the total of the rows of each label.
+func SumRows(rows []TransferRow, getLabel func(index int) string) map[string]*Total {
+	totals, amount := map[string]*Total{}, new(big.Int)
+	for index := range rows {
+		label := getLabel(index)
+		if totals[label] == nil {
+			totals[label] = new(Total)
+		}
+		totals[label].RowCount++
+		sum := &totals[label].sums[rows[index].Asset.GetDecimals()]
+		sum.Add(sum, amount.SetUint64(uint64(rows[index].Amount)))
+	}
+	return totals
+}
+
+func (t *Total) getSum() (sum *big.Rat, maxDecimals int) {
+	sum = new(big.Rat)
+	for decimals := range t.sums {
+		if t.sums[decimals].Sign() > 0 {
+			scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
+			sum.Add(sum, new(big.Rat).SetFrac(&t.sums[decimals], scale))
+			maxDecimals = decimals
+		}
+	}
+	return sum, maxDecimals
+}
+
+// FormatSum returns the sum with the most decimal places that one of its rows has.
+func (t *Total) FormatSum() string {
+	sum, decimals := t.getSum()
+	return sum.FloatString(decimals)
+}
