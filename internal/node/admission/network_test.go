@@ -77,7 +77,7 @@ type modelNetwork struct {
 	nextFirm         int
 	rowCredit        float64
 	checked, decided []*modelBatch
-	// maxNetworkTime is the longest time from an admission after warmUpTime to its commit.
+	// maxNetworkTime is the longest time from an admission after warmUpTime to its commit, or from any admission to the end.
 	maxNetworkTime time.Duration
 }
 
@@ -101,6 +101,9 @@ func (n *modelNetwork) runFor(duration time.Duration) {
 			n.commitBlock(now)
 			cutTime, height = max(cutTime+time.Second, now+modelStep), height+1
 		}
+	}
+	for _, batch := range slices.Concat(n.pools[:]...) {
+		n.maxNetworkTime = max(n.maxNetworkTime, duration-batch.admissionTime)
 	}
 }
 

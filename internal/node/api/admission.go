@@ -144,6 +144,9 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	if err := c.CheckReadiness(); err != nil {
 		return newError(codeNodeBehind, "node is not ready: %v", err)
 	}
+	if protocol := c.State.GetView().Protocol; protocol < types.Protocol4 {
+		return newError(codeNodeBehind, "the chain is in protocol %d, and this release admits batches only from protocol 4 on; retry after the upgrade", protocol)
+	}
 	if !batch.check.isStarted {
 		c.checkReferences(ctx, batch)
 	}

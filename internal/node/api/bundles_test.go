@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -120,6 +122,20 @@ func TestBatchOfAnotherBranchIsRefusedWithItsOwnCode(t *testing.T) {
 	node := startTestNode(t)
 	_, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: node.signVersion2(types.Hash{1}, 1, "a").Bytes})
 	expectErrorCode(t, err, codeOtherBranch)
+}
+
+func TestBatchIsRefusedWithARetryDelayUntilTheUpgradeToProtocol4(t *testing.T) {
+	node := startProtocolNode(t, types.Protocol3)
+	node.commitBatches(node.signAction(0, "upgrade", node.NewProposal("upgrade", nil, &action.ScheduleStop{Height: 2, Upgrade: types.Protocol4Upgrade})))
+	batch := node.SignTransfers(0, 1, newTransfer(0, 1, 10, "a"))
+	_, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes})
+	if detail := expectErrorCode(t, err, codeNodeBehind); detail.RetryAfterMs == 0 || !strings.Contains(detail.Message, "protocol 4") {
+		t.Errorf("error = %v, expected a retry delay and the protocol", detail)
+	}
+	node.commitBatches()
+	row := node.startSubmitBatch(batch)
+	node.commitBatches(node.takeAdmitted(1)...)
+	expectSettledRow(t, <-row, false)
 }
 
 // receiveFirstMessage closes the call after its first message.

@@ -1,12 +1,10 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -34,13 +32,5 @@ func TestLookalikeOfAnEvictedGroupDoesNotPay(t *testing.T) {
 	after, _ := state.GetAccount(1)
 	if paid := after.Balance - before.Balance; paid > post.Rows[0].Amount {
 		t.Errorf("account 1 has received %d, expected %d", paid, post.Rows[0].Amount)
-	}
-}
-
-func TestProposerInProtocol2OmitsALookalikeOfAPostedRow(t *testing.T) {
-	node := startProtocolNode(t, types.Protocol2)
-	node.commitBatches(node.signAction(0, "TRADE-9", &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}))
-	if err := node.dependencies.State.CheckBatch(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("trade-9"))); !errors.Is(err, chain.ErrUndetectedLookalike) {
-		t.Fatalf("CheckBatch returns %v, expected ErrUndetectedLookalike", err)
 	}
 }

@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -11,14 +9,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// usedGroupRowFormat takes the name of a group's poster.
-const usedGroupRowFormat = "firm %q has also used a lookalike of the group's reference for the accounts and amount of one of its rows, " +
-	"so the approval could pay twice; check the statements, and withdraw the group"
 
 // governanceService implements zuvarov1connect.GovernanceServiceHandler.
 type governanceService struct {
@@ -76,25 +69,12 @@ func (s *governanceService) PreviewAction(ctx context.Context, request *connect.
 	}
 	if refusal := preview.Refusal; refusal != nil {
 		response.Reason = refusal.Reason
-	} else if poster, isUsed := s.findUsedGroupRow(ctx, request.Msg.Payload); isUsed {
-		response.Status, response.Reason = types.StatusDuplicateReference.String(), fmt.Sprintf(usedGroupRowFormat, s.getFirmName(poster))
 	}
 	if tally := preview.Tally; tally != nil {
 		response.Tally = &zuvarov1.Tally{Voters: tally.Voters, VotedPower: uint64(tally.VotedPower), EligiblePower: uint64(tally.EligiblePower)}
 		hideSupplies(response.Consortium)
 	}
 	return connect.NewResponse(response), nil
-}
-
-// findUsedGroupRow reports whether payload is an approval that this node's index would not attest for the group's poster.
-func (s *governanceService) findUsedGroupRow(ctx context.Context, payload []byte) (poster types.FirmID, isUsed bool) {
-	directory, view := s.State.GetDirectory()
-	group := directory.FindUncheckedGroup(payload)
-	if group == nil || view.Protocol < types.Protocol3 {
-		return 0, false
-	}
-	uses, _ := s.getLocalReferences().FindUses(ctx, group.ID.GetPoster(), group.AppendLookalikeQueries(nil), 0)
-	return group.ID.GetPoster(), slices.ContainsFunc(uses, func(use references.Use) bool { return use != references.Use{} })
 }
 
 // hideSupplies removes the supplies, which a previewed change of issuer would reveal to anyone.

@@ -9,7 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestAdmittedBatchIsRefusedOnceTheNodeCommitsItsLookalike(t *testing.T) {
+func TestBatchIsADuplicateOfALookalikeThatCommitsAfterItsCheck(t *testing.T) {
 	post := &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}
 	signBatch := func(node *testNode, isPost bool, reference string) *types.Batch {
 		if isPost {
@@ -30,7 +30,7 @@ func TestAdmittedBatchIsRefusedOnceTheNodeCommitsItsLookalike(t *testing.T) {
 		"stroke then plain post":  {false, true, "lø-1", "lo-1"},
 		"stroked post then post":  {true, true, "lø-1", "lo-1"},
 	} {
-		t.Run(name+" in protocol 3", func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			node := startTestNode(t)
 			second := signBatch(node, test.isSecondPost, test.second)
 			node.commitBatches(signBatch(node, test.isFirstPost, test.first))
@@ -42,31 +42,11 @@ func TestAdmittedBatchIsRefusedOnceTheNodeCommitsItsLookalike(t *testing.T) {
 				t.Errorf("row = %v, expected a duplicate of %q", row, test.first)
 			}
 		})
-		t.Run(name, func(t *testing.T) {
-			node := startProtocolNode(t, types.Protocol2)
-			second := signBatch(node, test.isSecondPost, test.second)
-			request := newSubmitRequest(second)
-			request.TimeoutMs = 10_000
-			stream := node.openStream(request)
-			stream.receiveResults(0)
-			node.takeAdmitted(1)
-			node.commitBatches(signBatch(node, test.isFirstPost, test.first))
-			if node.dependencies.State.CheckBatch(second) == nil {
-				t.Fatal("CheckBatch lets a proposer include the second batch")
-			}
-			if result := stream.receiveResults(1)[0]; result.GetError().GetCode() != codeReferenceUsed {
-				t.Errorf("result = %v, expected REFERENCE_USED", result)
-			}
-		})
 	}
 }
 
 func TestProposerIncludesRowsThatAreNewOrThatExecutionDetects(t *testing.T) {
-	checkProposerIncludesRows(t, startProtocolNode(t, types.Protocol2))
-	checkProposerIncludesRows(t, startProtocolNode(t, types.Protocol3))
-}
-
-func checkProposerIncludesRows(t *testing.T, node *testNode) {
+	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "lo-1"), newTransfer(0, 1, 10, "lø-2")), node.signAction(0, "trade-9", trade))
 	for name, batch := range map[string]*types.Batch{
 		"other amount":     node.SignTransfers(0, 1, newTransfer(0, 1, 11, "lø-1"), newTransfer(0, 1, 11, "lo-2"), newTransfer(0, 1, 11, "TRADE-9")),
@@ -83,12 +63,7 @@ func checkProposerIncludesRows(t *testing.T, node *testNode) {
 }
 
 func TestWindowThatExtendsTheIndexHasExtendedSpellings(t *testing.T) {
-	checkWindowHasExtendedSpellings(t, types.Protocol2)
-	checkWindowHasExtendedSpellings(t, types.Protocol3)
-}
-
-func checkWindowHasExtendedSpellings(t *testing.T, protocol types.ProtocolVersion) {
-	node := startProtocolNode(t, protocol, func(_ *testNode, d *Dependencies) { d.Index = nil })
+	node := startTestNode(t, func(_ *testNode, d *Dependencies) { d.Index = nil })
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "lo-1"), newTransfer(0, 1, 10, "lø-2")))
 	state := node.dependencies.State
 	queries := []types.ReferenceQuery{new(newTransfer(0, 1, 10, "lø-1")).GetReferenceQuery(), new(newTransfer(0, 1, 10, "lo-2")).GetReferenceQuery()}
@@ -97,9 +72,5 @@ func checkWindowHasExtendedSpellings(t *testing.T, protocol types.ProtocolVersio
 		if expected := (types.Position{Height: 1, Index: uint32(index)}); use.Position != expected {
 			t.Errorf("the use of %q is at %v, expected %v", queries[index].Reference, use.Position, expected)
 		}
-	}
-	node.passReferenceWindow()
-	if position, isFound := state.FindExtendedLookalike(0, queries[1]); isFound {
-		t.Errorf("the state keeps the use at %v after the reference window", position)
 	}
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // expectRefusal submits batch with checkedRule, and requires the code for it and that the node admits nothing.
@@ -64,10 +66,8 @@ func TestClientThatNamesNoRuleIsRefusedOnlyAnExponent(t *testing.T) {
 }
 
 func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
-	node := startProtocolNode(t, types.Protocol2)
+	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9")))
-	// Execution would not detect this use either, although it is above the checked height.
-	node.expectRefusal(node.SignAction(chaintest.GetSigners(0)[0], 0, "trade-9", trade), types.ReferenceRule, codeReferenceUsed)
 	node.passReferenceWindow()
 	node.expectRefusal(node.signAction(0, "trade-9", trade), 0, codeReferenceUsed)
 
@@ -78,8 +78,7 @@ func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
 func TestTransferIsRefusedAfterAPostedGroupWithALookalike(t *testing.T) {
 	node := startTestNode(t)
 	transfer := trade.Rows[0].GetTransfer("trade-9")
-	unindexedTrade := &action.PostGroup{Deadline: trade.Deadline, Rows: append([]action.GroupRow{{Debit: 3, Credit: 1, Amount: 7, Asset: chaintest.USD}}, trade.Rows[1])}
-	post := node.commitBatches(node.signAction(0, "TRADE-9", trade), node.signAction(3, "TRADE-9", unindexedTrade)).Results.GetOutcome(0)
+	post := node.commitBatches(node.signAction(0, "TRADE-9", trade)).Results.GetOutcome(0)
 	node.passReferenceWindow()
 	if position := node.findUse(transfer); position.GetHeight() != 1 || position.GetIndex() != 0 || !transfer.GetReferenceQuery().IsUsedBy(&post) {
 		t.Errorf("the use is at %v, expected the post at height 1 and index 0, with an outcome that answers the query", position)
@@ -89,7 +88,6 @@ func TestTransferIsRefusedAfterAPostedGroupWithALookalike(t *testing.T) {
 	}
 	height := node.dependencies.History.GetHeight()
 	node.expectRefusal(node.SignTransfers(0, height, transfer), 0, codeReferenceUsed)
-	node.expectRefusal(node.SignTransfers(3, height, unindexedTrade.Rows[0].GetTransfer("trade-9")), types.ReferenceRule, codeReferenceUsed)
 
 	node.commitBatches(node.signAction(1, "approval", &action.ApproveGroup{Group: trade.GetID(0, "TRADE-9")}))
 	node.expectRefusal(node.SignTransfers(0, height, transfer), types.ReferenceRule, codeReferenceUsed)
@@ -147,17 +145,7 @@ func TestRowsWithAndWithoutAStrokeThatAreAdmittedTogetherPayOnce(t *testing.T) {
 	}
 }
 
-func TestRowIsRefusedAfterALookalikeWithAStroke(t *testing.T) {
-	node := startProtocolNode(t, types.Protocol2)
-	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Łódź")))
-	transfer := newTransfer(0, 1, 10, "Lodz")
-	if position := node.findUse(transfer); position.GetHeight() != 1 {
-		t.Errorf("the use is at %v, expected height 1", position)
-	}
-	node.expectRefusal(node.SignTransfers(0, 0, transfer), types.ReferenceRule, codeReferenceUsed)
-}
-
-func TestLookalikeInProtocol3IsRefusedUpToItsCheckedHeightAndADuplicateAboveIt(t *testing.T) {
+func TestLookalikeIsRefusedUpToItsCheckedHeightAndADuplicateAboveIt(t *testing.T) {
 	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9"), newTransfer(0, 1, 10, "Łódź")))
 	transfer := newTransfer(0, 1, 10, "Lodz")
@@ -183,6 +171,7 @@ func startUpgradedNode(t *testing.T) *testNode {
 	node := startTestNode(t, func(n *testNode, d *Dependencies) {
 		n.Genesis.Version = uint8(types.Protocol1)
 		n.ChainID = n.Genesis.GetChainID()
+		d.LightClient = chaintest.Must(verify.NewLightClient(n.Genesis, modelscheme.Scheme{}))
 		d.State, d.Index, d.VerifyBatches = n.NewState(), nil, func([]*types.Batch) []int { return nil }
 		d.FetchReferenceUses = func(_ context.Context, _ types.FirmID, queries []types.ReferenceQuery, height types.Height) ([]references.Use, error) {
 			if height < 2 {
@@ -196,6 +185,11 @@ func startUpgradedNode(t *testing.T) *testNode {
 	if protocol := node.commitBatches().View.Protocol; protocol != types.Protocol2 {
 		t.Fatalf("height 3 has protocol %d", protocol)
 	}
+	for _, upgrade := range []string{types.Protocol3Upgrade, types.Protocol4Upgrade} {
+		stop := &action.ScheduleStop{Height: node.dependencies.History.GetHeight() + 2, Upgrade: upgrade}
+		node.commitBatches(node.signAction(0, upgrade, node.NewProposal(upgrade, nil, stop)))
+		node.commitBatches()
+	}
 	return node
 }
 
@@ -205,8 +199,6 @@ func TestLookalikeOfAUseInProtocol1IsNotAdmitted(t *testing.T) {
 	if _, isComplete := local.FindUses(t.Context(), 0, []types.ReferenceQuery{transfer.GetReferenceQuery()}, 3); isComplete {
 		t.Error("the reference window vouches for heights of Protocol1")
 	}
-	for _, checkedHeight := range []types.Height{1, 3} {
-		node.expectRefusal(node.SignTransfers(0, checkedHeight, transfer), 0, codeReferenceUsed)
-	}
-	node.expectRefusal(node.SignTransfers(0, 1, transfer), types.ReferenceRule, codeReferenceUsed)
+	node.expectRefusal(node.SignTransfers(0, node.dependencies.History.GetHeight(), transfer), 0, codeReferenceUsed)
+	node.expectRefusal(node.SignTransfers(0, 1, transfer), types.ReferenceRule, codeBatchExpired)
 }

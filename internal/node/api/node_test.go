@@ -171,9 +171,6 @@ func (n *testNode) requestConfirm(height types.Height) {
 // attestAsOwnFirm answers with the validator of firm.
 func (n *testNode) attestAsOwnFirm(_ context.Context, firm types.FirmID, batches []*types.Batch) (references.Verdict, error) {
 	id := types.HashBundle(n.bundlerConfig.NodeKey.GetPublicKey(), batches)
-	if n.dependencies.State.GetView().Protocol < types.Protocol4 {
-		id = batches[0].ID
-	}
 	return references.Verdict{Attestations: []types.Attestation{types.NewAttestation(n.ChainID, id, firm, chaintest.GetNodeKey(modelscheme.Key(firm)))}}, nil
 }
 

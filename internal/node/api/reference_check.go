@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -55,18 +54,15 @@ func (c *submission) checkReferences(ctx context.Context, batches ...*submittedB
 	for _, batch := range batches {
 		batch.check.isStarted = true
 	}
-	lastOutdatedHeight := c.State.GetLastOutdatedHeight()
 	for _, rows := range groupRowsByFirm(getDecodedBatches(batches), nil) {
-		height, isChecked := lastOutdatedHeight, c.areReferencesChecked
+		var height types.Height
 		for _, batchIndex := range rows.batchIndexes {
 			batches[batchIndex].check.openFirmCount++
 			height = max(height, batches[batchIndex].CheckedHeight)
-			// Execution misses lookalikes of a use in an earlier protocol, even above the height up to which the caller has checked.
-			isChecked = isChecked && batches[batchIndex].CheckedHeight >= lastOutdatedHeight
 		}
 		uses, isComplete := c.getLocalReferences().FindUses(ctx, rows.firm, rows.queries, height)
 		check := &firmCheck{firmRows: rows, batches: batches, uses: uses, isLocal: isComplete}
-		if isComplete || isChecked {
+		if isComplete || c.areReferencesChecked {
 			check.recordUses()
 		} else {
 			go c.askIndexingNodes(ctx, check, height)
@@ -152,14 +148,11 @@ func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatc
 			"%d of %d rows are affected, and this node submitted none", reference, use.row, spelling,
 			use.position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
 	}
-	if err := c.State.CheckBatch(batch.Batch); errors.Is(err, chain.ErrUndetectedLookalike) {
-		return err
-	}
 	return cmp.Or(batch.check.err, c.checkReferenceDamage(batch))
 }
 
 // isDetectedByExecution reports whether the row of use will be a duplicate if batch executes. A use up to the checked height
-// can leave the reference window before that, and entries from before Protocol3 lack the keys of some lookalikes.
+// can leave the reference window before that.
 func (c *submission) isDetectedByExecution(batch *submittedBatch, use firstUse) bool {
 	return use.position.Height > batch.CheckedHeight && c.State.IsRowInWindow(batch.Batch, use.row)
 }

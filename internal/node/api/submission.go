@@ -184,12 +184,6 @@ func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
 
 func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
 	err := c.checkBatch(ctx, batch.Batch)
-	if errors.Is(err, chain.ErrUndetectedLookalike) {
-		// admitBatch refuses the batch, with the first uses that a reference check at this height finds.
-		if err = nil; batch.ticket != nil {
-			batch.ticket, batch.ownsTicket, batch.check = nil, false, referenceCheck{}
-		}
-	}
 	if err == nil && batch.ticket == nil {
 		err = c.admitBatch(ctx, batch)
 	} else if err == nil {
@@ -223,8 +217,6 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 		return newError(codeMalformedBatch, "%v", err)
 	case errors.Is(err, chain.ErrOtherBranch):
 		return newError(codeOtherBranch, "%v; this node submitted no row. Unless the signer took a wrong hash, the chain has forked", err)
-	case errors.Is(err, chain.ErrUndetectedLookalike):
-		return newError(codeReferenceUsed, "%v; no row of the batch was executed", err)
 	case errors.Is(err, chain.ErrUnattested):
 		return newError(codeNodeBehind, "the validators changed during admission: %v; retry", err)
 	case errors.Is(err, chain.ErrBatchExpired):

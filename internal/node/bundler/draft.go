@@ -25,7 +25,7 @@ func (d *draft) listBatches() []*types.Batch {
 
 // startBundle finishes pending at once if this node can attest it, and otherwise in the background.
 func (b *Bundler) startBundle(firm *firmState, pending *draft) {
-	unattestedFirms := slices.DeleteFunc(b.listAttestedFirms(pending), func(id types.FirmID) bool { return b.canAttest(id, pending) })
+	unattestedFirms := slices.DeleteFunc(pending.tickets[0].batch.ListRowFirms(), func(id types.FirmID) bool { return b.canAttest(id, pending) })
 	if len(unattestedFirms) == 0 {
 		b.finishBundle(pending)
 		return
@@ -47,7 +47,6 @@ func (b *Bundler) canAttest(firm types.FirmID, pending *draft) bool {
 	directory, view := b.config.State.GetDirectory()
 	index, isValidator := view.Validators.FindNodeKey(b.config.NodeKey.GetPublicKey())
 	return isValidator && view.Validators.GetValidator(index).Firm == directory.Firms[firm].Name &&
-		(view.Protocol >= types.Protocol4 || directory.FindUncheckedGroup(pending.tickets[0].batch.Action) == nil) &&
 		!slices.ContainsFunc(pending.tickets, func(ticket *Ticket) bool { return !slices.Contains(ticket.checkedFirms, firm) })
 }
 
@@ -108,7 +107,7 @@ func (b *Bundler) failTickets(tickets []*Ticket, cause error) {
 
 // finishBundle signs an attested draft and passes it to the mempool.
 func (b *Bundler) finishBundle(pending *draft) {
-	bundle, err := b.signBundle(pending)
+	bundle, err := types.NewBundle(b.config.State.GetView().ChainID, b.config.NodeKey, pending.listBatches(), pending.attestations...)
 	if err != nil {
 		b.failTickets(pending.tickets, err)
 		return

@@ -65,7 +65,7 @@ func (b *Bundler) gatherBundles(firm *firmState) {
 			return
 		}
 		height := b.config.State.GetView().GetHeight()
-		for _, group := range b.groupTickets(slices.DeleteFunc(tickets, b.dropIfInadmissible)) {
+		for _, group := range groupTickets(slices.DeleteFunc(tickets, b.dropIfInadmissible)) {
 			b.startBundle(firm, &draft{tickets: group, height: height})
 		}
 		if wait.ForDelay(b.lifetime, spacing) != nil {

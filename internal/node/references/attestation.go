@@ -93,16 +93,7 @@ func (s *Service) readAttestationJob(entryNode transport.PeerID, body []byte) (s
 		return serverJob{}, err
 	}
 	lookup, batchIndexes := received.getLookup()
-	addStateQueries := func() {
-		directory, _ := s.config.Local.State.GetDirectory()
-		for index, batch := range received.batches {
-			if group := directory.FindUncheckedGroup(batch.Action); group != nil && group.ID.GetPoster() == received.firm {
-				lookup.queries = group.AppendLookalikeQueries(lookup.queries)
-				batchIndexes = append(batchIndexes, slices.Repeat([]int{index}, len(group.Rows))...)
-			}
-		}
-	}
-	return serverJob{lookup: lookup, signatureCount: 1, addStateQueries: addStateQueries, appendAnswer: func(buffer []byte, uses []Use) []byte {
+	return serverJob{lookup: lookup, signatureCount: 1, appendAnswer: func(buffer []byte, uses []Use) []byte {
 		var refusedIndexes []int
 		for query, use := range uses {
 			if index := batchIndexes[query]; use.isUpTo(received.batches[index].CheckedHeight) {
@@ -113,16 +104,9 @@ func (s *Service) readAttestationJob(entryNode transport.PeerID, body []byte) (s
 		if buffer = appendRefusedIndexes(buffer, slices.Compact(refusedIndexes)); len(refusedIndexes) > 0 {
 			return buffer
 		}
-		attestation := types.NewAttestation(s.config.Local.State.GetView().ChainID, s.hashBundle(entryNode, received.batches), received.firm, s.config.NodeKey)
+		attestation := types.NewAttestation(s.config.Local.State.GetView().ChainID, types.HashBundle(entryNode, received.batches), received.firm, s.config.NodeKey)
 		return append(buffer, attestation.Signature[:]...)
 	}}, nil
-}
-
-func (s *Service) hashBundle(entryNode transport.PeerID, batches []*types.Batch) types.Hash {
-	if s.config.Local.State.GetView().Protocol < types.Protocol4 && len(batches) == 1 {
-		return batches[0].ID
-	}
-	return types.HashBundle(entryNode, batches)
 }
 
 func appendRefusedIndexes(buffer []byte, indexes []int) []byte {
@@ -141,7 +125,7 @@ type Verdict struct {
 // have the rows and bytes of one.
 func (s *Service) FetchAttestations(ctx context.Context, firm types.FirmID, batches []*types.Batch) (Verdict, error) {
 	count := &attestationTally{
-		responders: s.newResponders(firm), chainID: s.config.Local.State.GetView().ChainID, bundleID: s.hashBundle(s.self, batches),
+		responders: s.newResponders(firm), chainID: s.config.Local.State.GetView().ChainID, bundleID: types.HashBundle(s.self, batches),
 		refusingFirms: make([][]string, len(batches)),
 	}
 	count.rule = types.NewWitnessRule(count.validators, nil) // As in chain.State.CheckAttesters.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -97,6 +98,21 @@ func TestServerAttestsOnlyBatchesWithoutAUseUpToTheirCheckedHeight(t *testing.T)
 	}
 	if verdict = chaintest.Must(service.FetchAttestations(t.Context(), 0, batches[:2])); len(verdict.Attestations) != 1 || verdict.RefusedIndexes != nil {
 		t.Errorf("verdict without the refused batches = %v, expected one attestation", verdict)
+	}
+}
+
+func TestServerAttestsNoLookalikeOfARowOfAPendingGroup(t *testing.T) {
+	service, _ := startServer(t)
+	fixture, local := chaintest.NewFixture(chaintest.Options{}), service.config.Local
+	post := &action.PostGroup{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{
+		{Debit: 0, Credit: 1, Amount: 5, Asset: chaintest.USD}, {Debit: 1, Credit: 0, Amount: 3, Asset: chaintest.USD},
+	}}
+	result := chaintest.CommitBatches(local.State, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "TRADE-9", post))
+	local.Index.HandleCommit(result)
+	service.config.WaitForHeight = local.Index.WaitUntilCovered
+	batch := fixture.SignTransfers(0, result.Block.GetHeight(), post.Rows[0].GetTransfer("trade-9"))
+	if verdict := chaintest.Must(service.FetchAttestations(t.Context(), 0, []*types.Batch{batch})); len(verdict.RefusedIndexes) != 1 {
+		t.Errorf("verdict = %v, expected a refusal", verdict)
 	}
 }
 

@@ -84,8 +84,6 @@ func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []ty
 		if positions[index].Height == 0 && !query.IgnoresIdentical {
 			if position, isUsed := l.State.FindReference(firm, query); isUsed {
 				positions[index] = position
-			} else if position, isUsed = l.State.FindExtendedLookalike(firm, query); isUsed {
-				positions[index] = position
 			}
 		}
 	}

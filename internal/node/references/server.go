@@ -137,8 +137,6 @@ func (s *Service) serveQueue(queue *peerQueue) {
 type serverJob struct {
 	lookup         *request
 	signatureCount int
-	// addStateQueries, if set, extends lookup once the state has reached its height.
-	addStateQueries func()
 	// appendAnswer takes the complete result of lookup.
 	appendAnswer func(buffer []byte, uses []Use) []byte
 }
@@ -165,9 +163,6 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 	}
 	if s.config.WaitForHeight(ctx, job.lookup.height) != nil {
 		return decline
-	}
-	if job.addStateQueries != nil {
-		job.addStateQueries()
 	}
 	queryCount := len(job.lookup.queries) + job.signatureCount + requestOverheadQueries
 	turn, err := s.waitForLookupSlot(ctx, queued.sender, job.lookup.firm, queryCount)
