@@ -94,6 +94,7 @@ func TestShrinkingWindowRefusesTheEndOfItsQueue(t *testing.T) {
 	gate := newTestGate()
 	admitted := gate.fillFirmQueue(0, "bulk")
 	queuedWork := gate.GetUsage(0).QueuedWork
+	gate.commitBatches(2*time.Second, admitted[1:2])
 	_, refused := gate.commitBatches(2*time.Second, admitted[:1])
 	usage := gate.GetUsage(0)
 	if usage.QueuedWork >= 2*usage.LimitWork+1000 || usage.QueuedWork+1000*types.Work(len(refused)) != queuedWork || gate.heldWork != usage.AdmittedWork+usage.QueuedWork {

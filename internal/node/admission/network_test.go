@@ -68,6 +68,8 @@ type modelNetwork struct {
 	hopTime, decisionTime time.Duration
 	// isEmptyHeight, if set, selects the heights of faulty proposers.
 	isEmptyHeight func(height int) bool
+	// getProposerDelay, if set, is added to decisionTime.
+	getProposerDelay func() time.Duration
 	// isUngated bypasses the gates, for a comparison.
 	isUngated bool
 
@@ -95,6 +97,9 @@ func (n *modelNetwork) runFor(duration time.Duration) {
 		if now == cutTime {
 			if commitTime = now + max(n.decisionTime, modelStep); n.isEmptyHeight == nil || !n.isEmptyHeight(height) {
 				n.decided, n.checked = n.checked, nil
+			}
+			if n.getProposerDelay != nil {
+				commitTime += n.getProposerDelay()
 			}
 		}
 		if now == commitTime {

@@ -13,8 +13,14 @@ const (
 	coldStartWorkRate = 100_000*types.RowWork + 100_000/50*types.SignatureWork
 	// minHeadroom is the smallest window. Less work than that is no evidence of overload.
 	minHeadroom = 32 * (types.RowWork + types.SignatureWork)
-	// A late commit divides the headroom by headroomDivisor, and a timely one doubles it.
+	// A timely commit doubles the headroom. A late one, which may be a faulty proposer's, halves it, and each further one in a
+	// row divides it by headroomDivisor.
 	headroomDivisor = 8
+	// minHeadroomRatio of the busiest firm's work keeps the validators busy, and lets the window grow again within a few heights.
+	minHeadroomRatio = 0.2
+	// maxHeightStretch is the duration of a height, relative to an unloaded one, above which its commit is late. It is below
+	// 1 + minHeadroomRatio, so a lasting overload keeps the headroom at its minimum.
+	maxHeightStretch = 1.1
 	// minHeightTime keeps the target delay of a chain with short intervals above the fixed costs of a height.
 	minHeightTime = time.Second
 	// Rates are means over rateBlockCount blocks.
@@ -36,7 +42,7 @@ type blockSample struct {
 	workByRoute map[route]types.Work
 }
 
-// window computes the work that each firm may have in the network: what the busiest firm commits within the target delay,
+// window computes the work that each firm may have in the network: a little more than the busiest firm commits in a height,
 // plus a headroom that late commits remove. All firms get the same size, so busy firms converge to equal rates.
 type window struct {
 	self                  crypto.Ed25519PublicKey
@@ -44,26 +50,34 @@ type window struct {
 	// unloadedHeightTime is the duration of a height that work does not delay.
 	unloadedHeightTime time.Duration
 	samples            []blockSample
-	// headroomFraction, at most 1, is the part of a cold start's window that is added to busiestWorkRate.
+	// headroomFraction, at most 1, is the part of getMaxHeadroom that remains.
 	headroomFraction float64
+	wasLate          bool
 	busiestWorkRate  float64
-	meanHeightTime   time.Duration
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
 	localFractions map[types.FirmID]float64
 }
 
-// getTargetDelay allows one height, and half of another so that the next block fills while this one is decided.
-func (w *window) getTargetDelay() time.Duration {
-	return max(w.interval, w.unloadedHeightTime, minHeightTime)*3/2 + 3*w.quorumDelay
+func (w *window) getHeightTime() time.Duration {
+	return max(w.interval, w.unloadedHeightTime, minHeightTime) + 2*w.quorumDelay
 }
 
-// isCongested also holds on a node without work of its own, if the heights are late. One late commit is not enough.
+// getTargetDelay is the mean delay of work that has missed one block.
+func (w *window) getTargetDelay() time.Duration { return w.getHeightTime() * 3 / 2 }
+
+// isCongested needs more than one late commit.
 func (w *window) isCongested() bool {
-	return w.headroomFraction < 1.0/headroomDivisor || w.meanHeightTime > w.getTargetDelay()
+	return w.headroomFraction < 1.0/headroomDivisor
 }
 
 func (w *window) getSize() types.Work {
-	return types.Work((w.busiestWorkRate + w.headroomFraction*float64(coldStartWorkRate)) * w.getTargetDelay().Seconds())
+	return types.Work(w.getBusiestWork() + w.headroomFraction*w.getMaxHeadroom())
+}
+
+func (w *window) getBusiestWork() float64 { return w.busiestWorkRate * w.getHeightTime().Seconds() }
+
+func (w *window) getMaxHeadroom() float64 {
+	return max(float64(coldStartWorkRate)*w.getTargetDelay().Seconds(), w.getBusiestWork())
 }
 
 // getLocalSize returns the part of the window that firm may fill through this node.
@@ -82,11 +96,17 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 	}
 	w.updateUnloadedHeightTime()
 	w.updateRates()
-	if target := w.getTargetDelay(); delay > target {
-		w.headroomFraction = max(w.headroomFraction/headroomDivisor, float64(minHeadroom)/float64(coldStartWorkRate)/target.Seconds())
-	} else {
-		w.headroomFraction = min(2*w.headroomFraction, 1)
+	// A stretched height shows an overload before any work misses a block, and to a node without work of its own.
+	isLate := delay > w.getTargetDelay() || sample.duration.Seconds() > maxHeightStretch*w.getHeightTime().Seconds()
+	switch {
+	case !isLate:
+		w.headroomFraction *= 2
+	case w.wasLate:
+		w.headroomFraction /= headroomDivisor
+	default:
+		w.headroomFraction /= 2
 	}
+	w.wasLate, w.headroomFraction = isLate, min(max(w.headroomFraction, (float64(minHeadroom)+minHeadroomRatio*w.getBusiestWork())/w.getMaxHeadroom()), 1)
 }
 
 func (w *window) getLatestSamples(count int) []blockSample {
@@ -121,7 +141,6 @@ func (w *window) updateRates() {
 			workByFirm[key.firm] += work
 		}
 	}
-	w.meanHeightTime = duration / time.Duration(len(w.getLatestSamples(rateBlockCount)))
 	// A node that catches up commits faster than the chain did.
 	duration = max(duration, time.Duration(len(w.getLatestSamples(rateBlockCount)))*w.interval)
 	w.busiestWorkRate, w.localFractions = 0, map[types.FirmID]float64{}

@@ -27,6 +27,10 @@ func TestLoadBelowCapacityIsNotThrottled(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			n.clients[0], n.isEmptyHeight = newSteadyClient(0, 0, 15_000), func(int) bool { return random.IntN(10) < 3 }
 		},
+		"30% slow turns": func(n *modelNetwork) {
+			random := rand.New(rand.NewPCG(1, 2))
+			n.clients[0], n.getProposerDelay = newSteadyClient(0, 0, 15_000), func() time.Duration { return time.Duration(random.IntN(10)/7) * time.Second / 2 }
+		},
 		"slow heights": func(n *modelNetwork) {
 			n.clients[0], n.decisionTime = newStepClient(0, 10*time.Second, 15_000), 2*time.Second
 		},
@@ -37,7 +41,7 @@ func TestLoadBelowCapacityIsNotThrottled(t *testing.T) {
 				clients: []*modelClient{newSteadyClient(0, 0, 100_000)}, rowCapacity: 300_000, decisionTime: 100 * time.Millisecond, isUngated: index == 0,
 			}
 			configure(network)
-			network.runFor(time.Minute)
+			network.runFor(2 * time.Minute)
 			latencies[index] = network.clients[0].getPercentile(99)
 		}
 		if t.Logf("%s: p99 without and with the gate: %v", name, latencies); latencies[1] > latencies[0]*11/10 {
