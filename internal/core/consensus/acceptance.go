@@ -30,10 +30,6 @@ func (s *candidateSet) hasUnmarkedLock() bool {
 }
 
 func (s *candidateSet) isAcceptableNewBlock(block *candidate) bool {
-	// A block without the marker stays valid, because a quorum may have passed the stop on an earlier release.
-	if s.view.IsProtocol3Due && !block.manifest.Report.IsUpgradeMarker() {
-		return false
-	}
 	payload := &block.manifest.Header.Payload
 	latestTime := max(s.config.Clock.GetWallTime()+types.Time(s.view.Parameters.MaxClockDriftMs), s.view.Context.ParentTime+1)
 	return payload.Time <= latestTime && int(payload.Proposer) == s.round.proposer && !s.breaksInclusionRule(block.check) &&

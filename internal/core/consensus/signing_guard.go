@@ -69,8 +69,7 @@ func (g *signingGuard) isSuperseded() bool {
 // saveState implements rule 7: it precedes every message of a new position or lock.
 func (g *signingGuard) saveState(lockedBlock types.Hash) {
 	// A record above the chain's tip, left by damage to the block log, stays until the tip reaches it.
-	// In protocol 1 this release does not vote, and leaves the record to release 0.2.0, which cannot read a jump.
-	if g.record == nil || g.getPosition().Compare(g.record.Position) < 0 || g.view.Protocol == types.Protocol1 {
+	if g.record == nil || g.getPosition().Compare(g.record.Position) < 0 {
 		g.emitEffect(SaveState{})
 		return
 	}

@@ -71,6 +71,7 @@ var definitions = []definition{
 	equivocationScenario, lunaticScenario, forwardLunaticScenario, amnesiaScenario, forkDescendantsScenario,
 	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario, diskRollbackScenario, noQuorumScenario, chaosScenario,
 	clientFaultsScenario, proposerCaptureScenario, transferCensorshipScenario, withholdingScenario, invalidVotesScenario, resourceExhaustionScenario,
+	mixedAttacksScenario,
 }
 
 // ListNames returns the names of all scenarios.
