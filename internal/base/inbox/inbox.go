@@ -1,4 +1,4 @@
-// Package inbox gives every peer a fair share of the memory and the time of an event loop.
+// Package inbox gives every firm a fair share of the memory and the time of an event loop.
 package inbox
 
 import (
@@ -28,38 +28,48 @@ const (
 type Limits struct {
 	// MaxPeerBytes applies to each peer. A message is accepted while the peer is below it.
 	MaxPeerBytes int
-	// MaxBytes is shared by all peers, under ratelimit.FitsFairShare.
+	// MaxBytes is shared by all firms, under ratelimit.FitsFairShare.
 	MaxBytes int
 }
 
-// Inbox holds the messages that wait for a loop. The peer that has lately used the loop least goes first, so peers
-// that flood it or send costly messages delay another's message by at most one of theirs. It is thread-safe.
+// Inbox holds the messages that wait for a loop. The firm that has lately used the loop least goes first, so firms
+// that flood it or send costly messages delay another's message by at most one of each node. It is thread-safe.
 type Inbox struct {
 	loop   eventloop.Loop
 	limits Limits
 	handle transport.Handler
+	// GetFirm, if set before the first Push, gives the nodes of a firm one share. A peer for which it returns "" has its own.
+	GetFirm func(transport.PeerID) string
 
 	mutex     sync.Mutex
 	queues    map[transport.PeerID]*peerQueue
+	shares    map[string]*share
 	ready     readyHeap
 	byteCount int
 	turnCount uint64
 }
 
+// share is what a firm has used. rankTime is when its past costs are forgotten.
+type share struct {
+	byteCount int
+	rankTime  time.Duration
+}
+
 type peerQueue struct {
+	share     *share
 	peer      transport.PeerID
 	payloads  [][]byte
 	byteCount int
 	// isActive is set while the queue is in the heap or its message is being handled.
 	isActive bool
-	// rankTime is when the peer's past costs are forgotten, and turn orders equal times.
+	// rankTime is that of the share when the turn was scheduled, and turn orders equal times.
 	rankTime time.Duration
 	turn     uint64
 }
 
 // New returns an inbox that calls handle on loop.
 func New(loop eventloop.Loop, limits Limits, handle transport.Handler) *Inbox {
-	return &Inbox{loop: loop, limits: limits, handle: handle, queues: map[transport.PeerID]*peerQueue{}}
+	return &Inbox{loop: loop, limits: limits, handle: handle, queues: map[transport.PeerID]*peerQueue{}, shares: map[string]*share{}}
 }
 
 // Push queues payload, or returns false if the share of peer is full. It never blocks.
@@ -69,31 +79,46 @@ func (i *Inbox) Push(peer transport.PeerID, payload []byte) bool {
 	queue, cost := i.queues[peer], len(payload)+messageOverheadBytes
 	if queue == nil {
 		i.forgetIdlePeers()
-		queue = &peerQueue{peer: peer}
+		queue = &peerQueue{peer: peer, share: i.openShare(peer)}
 		i.queues[peer] = queue
 	}
-	if queue.byteCount >= i.limits.MaxPeerBytes || !ratelimit.FitsFairShare(cost, queue.byteCount, i.byteCount, i.limits.MaxBytes) {
+	if queue.byteCount >= i.limits.MaxPeerBytes || !ratelimit.FitsFairShare(cost, queue.share.byteCount, i.byteCount, i.limits.MaxBytes) {
 		return false
 	}
 	queue.payloads, queue.byteCount, i.byteCount = append(queue.payloads, payload), queue.byteCount+cost, i.byteCount+cost
-	if !queue.isActive {
+	if queue.share.byteCount += cost; !queue.isActive {
 		i.scheduleTurn(queue)
 	}
 	return true
+}
+
+// openShare requires i.mutex.
+func (i *Inbox) openShare(peer transport.PeerID) *share {
+	var firm string
+	if i.GetFirm != nil {
+		firm = i.GetFirm(peer)
+	}
+	if firm == "" {
+		return new(share)
+	}
+	if i.shares[firm] == nil {
+		i.shares[firm] = new(share)
+	}
+	return i.shares[firm]
 }
 
 // forgetIdlePeers removes the queues that equal a new one, once there are maxIdlePeers. It requires i.mutex.
 func (i *Inbox) forgetIdlePeers() {
 	if len(i.queues) >= maxIdlePeers {
 		now := i.loop.GetMonotonicTime()
-		maps.DeleteFunc(i.queues, func(_ transport.PeerID, queue *peerQueue) bool { return !queue.isActive && queue.rankTime <= now })
+		maps.DeleteFunc(i.queues, func(_ transport.PeerID, queue *peerQueue) bool { return !queue.isActive && queue.share.rankTime <= now })
 	}
 }
 
 // scheduleTurn requires i.mutex. The loop holds one task for each queue in the heap.
 func (i *Inbox) scheduleTurn(queue *peerQueue) {
 	i.turnCount++
-	queue.isActive, queue.turn, queue.rankTime = true, i.turnCount, max(queue.rankTime, i.loop.GetMonotonicTime())
+	queue.isActive, queue.turn, queue.rankTime = true, i.turnCount, max(queue.share.rankTime, i.loop.GetMonotonicTime())
 	heap.Push(&i.ready, queue)
 	i.loop.Post(i.runTurn)
 }
@@ -105,6 +130,7 @@ func (i *Inbox) runTurn() {
 	cost := len(payload) + messageOverheadBytes
 	queue.payloads[0] = nil
 	queue.payloads, queue.byteCount, i.byteCount = queue.payloads[1:], queue.byteCount-cost, i.byteCount-cost
+	queue.share.byteCount -= cost
 	i.mutex.Unlock()
 
 	startTime := i.loop.GetMonotonicTime()
@@ -113,7 +139,7 @@ func (i *Inbox) runTurn() {
 
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	queue.isActive, queue.rankTime = false, min(queue.rankTime+costFactor*(now-startTime), now+maxPenalty)
+	queue.isActive, queue.share.rankTime = false, min(max(queue.rankTime, queue.share.rankTime)+costFactor*(now-startTime), now+maxPenalty)
 	if len(queue.payloads) > 0 {
 		i.scheduleTurn(queue)
 	}

@@ -126,6 +126,7 @@ func (r *Replica) buildComponents() error {
 	}
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
 	r.inbox = inbox.New(r.loop, consensusInboxLimits, r.handleConsensusMessage)
+	r.inbox.GetFirm = r.getPeerFirm
 	r.status.Store(&Status{Position: consensus.Position{Height: r.view.GetHeight()}, HasSignerRecord: record != nil})
 	if err := r.buildServices(); err != nil {
 		return err
@@ -151,6 +152,15 @@ func (r *Replica) buildComponents() error {
 		r.runConfirmRepair()
 	})
 	return nil
+}
+
+// getPeerFirm returns the firm of a validator or a follower, or "".
+func (r *Replica) getPeerFirm(peer transport.PeerID) string {
+	validators := r.State.GetView().Validators
+	if index, isValidator := validators.FindNodeKey(peer); isValidator {
+		return validators.GetValidator(index).Firm
+	}
+	return r.State.GetFollowerGroup(peer)
 }
 
 // getProvenHeight is consensus.Config.GetProvenHeight.
