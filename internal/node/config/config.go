@@ -27,6 +27,8 @@ type Config struct {
 	NodeKeyFile   string `toml:"node_key_file" comment:"Ed25519 key that authenticates peer links."`
 	// ValidatorKeyFile is empty for a follower.
 	ValidatorKeyFile string `toml:"validator_key_file" comment:"BLS key that signs votes. Empty for a follower."`
+	// SignerMarkFile is unused in a follower.
+	SignerMarkFile string `toml:"signer_mark_file" comment:"Last position at which the validator signed. Never back it up, restore it or delete it. Best on another disk than data_directory."`
 	// NextValidatorKeyFile is read only if it exists.
 	NextValidatorKeyFile string   `toml:"next_validator_key_file" comment:"If this file exists, its BLS key signs once a rotation puts it in the set."`
 	CompletedUpgrades    []string `toml:"completed_upgrades,omitempty" comment:"Upgrades that this node has installed. It passes their scheduled stops."`
@@ -44,11 +46,6 @@ type Config struct {
 // PeerConfig configures the mutual TLS links to other nodes.
 type PeerConfig struct {
 	ListenAddress string `toml:"listen_address"`
-	// Config files of 0.1.0 and 0.2.0 hold these four keys, which have no effect any more.
-	BroadcastMode     string  `toml:"broadcast_mode,omitempty"`
-	UplinkMegabits    int     `toml:"uplink_megabits,omitempty"`
-	ErasureRelayCount int     `toml:"erasure_relay_count,omitempty"`
-	ErasureExpansion  float64 `toml:"erasure_expansion,omitempty"`
 	// AddressOverrides maps a validator name to the address dialed instead of its registered one.
 	AddressOverrides map[string]string `toml:"address_overrides" comment:"Validator name = address to dial instead of its registered address."`
 	// BootstrapPeers maps a node key in hexadecimal to its address.
@@ -111,6 +108,7 @@ func NewDefault() Config {
 		Log:           LogConfig{Level: "info", Format: "text"},
 
 		NextValidatorKeyFile: "validator-next.key",
+		SignerMarkFile:       "mark/signer.mark",
 	}
 }
 
@@ -154,7 +152,7 @@ func (c *Config) Validate() error {
 	}
 	for _, path := range [][2]string{
 		{"genesis_file", c.GenesisFile}, {"accounts_file", c.AccountsFile},
-		{"data_directory", c.DataDirectory}, {"node_key_file", c.NodeKeyFile},
+		{"data_directory", c.DataDirectory}, {"node_key_file", c.NodeKeyFile}, {"signer_mark_file", c.SignerMarkFile},
 	} {
 		if path[1] == "" {
 			return &KeyError{path[0], "the path is empty", "set a path, or remove the key to use the default"}

@@ -74,7 +74,7 @@ func LoadConfig(directory string, overrides ...string) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	paths := []*string{
-		&config.GenesisFile, &config.AccountsFile, &config.DataDirectory, &config.NodeKeyFile,
+		&config.GenesisFile, &config.AccountsFile, &config.DataDirectory, &config.NodeKeyFile, &config.SignerMarkFile,
 		&config.ValidatorKeyFile, &config.NextValidatorKeyFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
 	}
 	if !config.Archive.IsS3() {
@@ -85,7 +85,20 @@ func LoadConfig(directory string, overrides ...string) (Config, error) {
 			*path = filepath.Join(directory, *path)
 		}
 	}
+	if err := config.validateMarkPath(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
 	return config, nil
+}
+
+// validateMarkPath refuses a signer mark that a wipe or a restore of the data directory would take along.
+func (c *Config) validateMarkPath() error {
+	dataDirectory, dataErr := filepath.Abs(c.DataDirectory)
+	markPath, markErr := filepath.Abs(c.SignerMarkFile)
+	if relativePath, err := filepath.Rel(dataDirectory, markPath); err == nil && filepath.IsLocal(relativePath) && c.ValidatorKeyFile != "" {
+		return &KeyError{"signer_mark_file", fmt.Sprintf("%s is inside data_directory %s", markPath, dataDirectory), "set a path outside it, which backups omit"}
+	}
+	return errors.Join(dataErr, markErr)
 }
 
 // ReadGenesis reads and validates a genesis file.

@@ -64,13 +64,16 @@ func decodeText(text []byte, target any) error {
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if missing, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := &missing.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("line %d: %w", line, &KeyError{
-			Key:     strings.Join(first.Key(), "."),
-			Problem: "unknown key",
-			Fix:     "remove it or use one of: " + strings.Join(listSiblingKeys(reflect.TypeOf(target), first.Key()), ", "),
-		})
+		var keyErrors []error
+		for _, unknown := range missing.Errors {
+			line, _ := unknown.Position()
+			keyErrors = append(keyErrors, fmt.Errorf("line %d: %w", line, &KeyError{
+				Key:     strings.Join(unknown.Key(), "."),
+				Problem: "unknown key",
+				Fix:     "remove it or use one of: " + strings.Join(listSiblingKeys(reflect.TypeOf(target), unknown.Key()), ", "),
+			}))
+		}
+		return errors.Join(keyErrors...)
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()

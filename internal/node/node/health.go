@@ -40,6 +40,10 @@ func (n *node) getOldProtocol() types.ProtocolVersion {
 	return 0
 }
 
+func (n *node) isBelowMark() bool {
+	return n.replica.GetStatus().Position.Height < n.replica.GetMarkedHeight()
+}
+
 // checkReadiness returns why this node cannot settle a batch soon, or nil.
 func (n *node) checkReadiness() error {
 	status := n.replica.GetStatus()
@@ -52,6 +56,8 @@ func (n *node) checkReadiness() error {
 		return fmt.Errorf("not upgraded: %s", health.GetUpgradeAdvice(n.getOldProtocol()))
 	case n.replica.State.GetView().IsProtocol4Due:
 		return errors.New("upgrading: the block that starts protocol 4 is not committed yet")
+	case n.isBelowMark():
+		return fmt.Errorf("recovering: the signer mark shows height %d, and this node is at %d", n.replica.GetMarkedHeight()-1, status.Position.Height-1)
 	case !status.IsRecovered:
 		return errors.New("recovering: the restart fence is not complete")
 	default:
@@ -68,12 +74,16 @@ func (n *node) checkSettling() error {
 	return errors.New("stalled: no recent block; see zuvaro status")
 }
 
-// checkServing is checkSettling for a node that clients can also connect to.
+// checkServing is checkSettling for a node that clients can also connect to, and that can check their references.
 func (n *node) checkServing() error {
-	if n.certificate == nil {
-		return n.checkSettling()
+	err := n.checkSettling()
+	if failure := n.index.GetFailure(); failure != nil {
+		err = errors.Join(err, fmt.Errorf("the index is closed: %w", failure))
 	}
-	return errors.Join(n.certificate.CheckValidity(), n.checkSettling())
+	if n.certificate != nil {
+		err = errors.Join(n.certificate.CheckValidity(), err)
+	}
+	return err
 }
 
 // checkLiveness fails only if a restart could help: the node has halted, or an event loop is stuck.

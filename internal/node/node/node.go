@@ -215,7 +215,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		return availableBytes
 	}
 	if n.home.ValidatorKey != nil {
-		replicaConfig.ValidatorKey = n.home.ValidatorKey
+		replicaConfig.ValidatorKey, replicaConfig.MarkPath = n.home.ValidatorKey, settings.SignerMarkFile
 	}
 	if n.home.NextValidatorKey != nil {
 		replicaConfig.NextValidatorKey = n.home.NextValidatorKey

@@ -16,9 +16,11 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -36,21 +38,29 @@ type Declarations struct {
 	LostPeers []string
 	// IgnoresUnknownNodes gives up the blocks of every node outside the validator sets.
 	IgnoresUnknownNodes bool
-	// AgreedHeight is the last height that the chain committed, by the firms' own records. It is required.
+	// AgreedHeight is the last height that the chain committed, by the firms' own records. It is required without a signer mark.
 	AgreedHeight *types.Height
+	// AcceptsDoubleSigningRisk is required without a signer mark.
+	AcceptsDoubleSigningRisk bool
 }
+
+// ErrNoSignerMark refuses a new signer record unless Declarations.AcceptsDoubleSigningRisk is set.
+var ErrNoSignerMark = errors.New("no signer mark of this chain, so the validator does not know what it has signed")
 
 // survey holds what a stopped validator without a signer record knows, and what its peers answer.
 type survey struct {
 	Declarations
 	tip types.Height
+	// mark is nil if the signer mark is lost too.
+	mark *consensus.VotingState
 	// sets are those of the two heights after tip.
 	sets    []*types.ValidatorSet
 	answers map[transport.PeerID]health.Answer
 }
 
 // RecreateSignerRecord creates a signer record for the stopped validator of home, which has lost its own, and returns its tip.
-// With that record the validator vouches that the chain ends there. So this refuses while another node may hold a later block.
+// With that record the validator vouches that the chain ends there. So this refuses while another node may hold a later block,
+// or the signer mark shows one. The next start raises the new record to the mark.
 func RecreateSignerRecord(ctx context.Context, home *config.Home, declarations Declarations) (types.Height, error) {
 	s := &survey{Declarations: declarations}
 	if err := s.readTipWithoutRecord(home); err != nil {
@@ -77,6 +87,9 @@ func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 	if s.tip = log.GetTip(); log.GetVotingState() != nil {
 		return fmt.Errorf("data directory %s already has a signer record", home.Config.DataDirectory)
 	}
+	if err := s.checkMark(home, log); err != nil {
+		return err
+	}
 	lightClient, err := verify.NewLightClient(home.Genesis, types.BLSScheme{})
 	if err != nil {
 		return err
@@ -99,6 +112,34 @@ func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 		s.sets = append(s.sets, validators)
 	}
 	return nil
+}
+
+// checkMark reads the signer mark, and requires that log leads to the marked context.
+func (s *survey) checkMark(home *config.Home, log *store.Store) error {
+	path := home.Config.SignerMarkFile
+	file, mark, err := signermark.Open(vfs.OS{}, path, home.Genesis.GetChainID())
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	switch s.mark = mark; {
+	case mark == nil && !s.AcceptsDoubleSigningRisk:
+		return fmt.Errorf("%s has %w", path, ErrNoSignerMark)
+	case mark == nil:
+		return nil
+	case mark.Position.Height-1 > s.tip:
+		return fmt.Errorf("the signer mark %s shows that height %d was committed, and this node is at %d: start this node, and let it catch up from a "+
+			"node, backup or archive that has that height. If no copy survives, found a successor chain", path, mark.Position.Height-1, s.tip)
+	}
+	// If a state sync has skipped the marked height, the signer compares the times, as after any state sync.
+	parent, err := log.ReadCommit(mark.Position.Height - 1)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	if err == nil && parent.NextContext.GetHash() != mark.ContextHash {
+		return fmt.Errorf("this node's block %d is on another branch than the signer mark %s: empty its data directory, and let it catch up from "+
+			"a node of the marked branch. If no copy survives, found a successor chain", mark.Position.Height-1, path)
+	}
+	return err
 }
 
 // getNames returns the names of the validators of both sets, by node key.
@@ -167,8 +208,9 @@ func (s *survey) checkUnknownValidators() error {
 }
 
 // requireAgreedHeight applies whatever the peers answer: a restored backup and a liar answer like a disk that was kept.
+// A signer mark replaces it, because the mark is above every block that this validator has confirmed.
 func (s *survey) requireAgreedHeight() error {
-	if s.AgreedHeight != nil {
+	if s.AgreedHeight != nil || s.mark != nil {
 		return nil
 	}
 	return fmt.Errorf("no node that answers is above this node's height %d, but that does not show that the chain ended there. "+

@@ -51,6 +51,8 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		}
 	case consensus.SaveState:
 		r.haltOnError(r.saveState(effect))
+	case consensus.SaveMark:
+		r.haltOnError(r.saveMark(effect.Record))
 	case consensus.EnterRound:
 		r.enterRound(effect)
 	case consensus.BuildBlock:

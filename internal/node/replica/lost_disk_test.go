@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -100,28 +98,4 @@ func TestStoredHeightOfProtocol1IsNeverConfirmed(t *testing.T) {
 			t.Errorf("protocol %d: height 1 is confirmed: %t, expected %t", protocol, isConfirmed, expectedIsConfirmed)
 		}
 	}
-}
-
-// If every disk that held a height is lost, nothing tells a validator with a recreated record what it signed there.
-func TestRecreatedRecordContradictsNoEarlierVote(t *testing.T) {
-	cluster := newTestCluster(t, 4)
-	cluster.cutPower(3)
-	cluster.waitUntil(time.Minute, "no height 3", func() bool { return len(cluster.blocks) >= 3 })
-	earlier := chaintest.Must(cluster.nodes[0].replica.Store.ReadCommit(2))
-	cluster.cutPower(0, 1, 2)
-	clear(cluster.blocks)
-	for index, node := range cluster.nodes {
-		if index < 3 {
-			node.disk = crashfs.New()
-			chaintest.Must(0, replica.CreateSignerRecord(node.disk, "data", store.Options{LogID: 1}))
-		}
-		cluster.start(index)
-	}
-	var violation error
-	if cluster.scheduler.RunUntil(time.Minute, func() bool { return cluster.nodes[3].replica.Store.GetTip() >= 2 }) {
-		if later := chaintest.Must(cluster.nodes[3].replica.Store.ReadCommit(2)); later.Header.Context != earlier.Header.Context {
-			violation = fmt.Errorf("honest validators signed the contexts %s and %s of height 2", earlier.Header.Context.GetHash(), later.Header.Context.GetHash())
-		}
-	}
-	knownissue.ExpectFailure(t, "recreated-record-signs-again", violation)
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
@@ -52,6 +51,7 @@ type Replica struct {
 	builder   *assembly.Builder
 	status    atomic.Pointer[Status]
 	inbox     *inbox.Inbox
+	mark      signerMark
 	// certified is the commit certificate that consensus holds, or nil.
 	certified atomic.Pointer[types.SignedStatement]
 
@@ -138,12 +138,8 @@ func (r *Replica) buildComponents() error {
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
 		GetLatestValidators: func() *types.ValidatorSet { return r.LightClient.GetCheckpoint().Validators },
 	}
-	if r.config.ValidatorKey != nil {
-		guard := signer.New(r.config.ValidatorKey, machineConfig.Self, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
-		if r.config.NextValidatorKey != nil {
-			guard.AddKey(r.config.NextValidatorKey)
-		}
-		machineConfig.Signer = guard
+	if err := r.configureSigner(&machineConfig); err != nil {
+		return err
 	}
 	r.machine = consensus.NewMachine(machineConfig)
 	r.postStep(func() {
@@ -227,7 +223,9 @@ func (r *Replica) deriveSecret(purpose string) types.Hash {
 }
 
 // Close closes the data directory. The loops must have stopped.
-func (r *Replica) Close() error { return errors.Join(r.Evidence.Close(), r.Store.Close()) }
+func (r *Replica) Close() error {
+	return errors.Join(r.Evidence.Close(), r.Store.Close(), r.mark.file.Close())
+}
 
 // HandleMessage routes a peer's message to its component. It never blocks.
 func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel, payload []byte) {

@@ -87,6 +87,7 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 			for _, path := range f.listFiles("*/*.key") {
 				requireNoError(t, os.Chmod(path, 0o600))
 			}
+			deleteRefusedConfigLines(t, f.getPath("home"))
 			f.checkOfflineFiles()
 			f.checkExport()
 			f.checkLookalikeFiles()

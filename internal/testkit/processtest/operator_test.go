@@ -3,6 +3,7 @@ package processtest
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -82,11 +83,14 @@ func TestOperatorsResumeAChainThatLostItsSignerRecords(t *testing.T) {
 	}
 	waitForStatus(t, cluster, "v000", "STALLED: THE NETWORK", "signer records", "v002 (no signer record)")
 
-	recreate := []string{"node", "recreate-signer-record", "--home", cluster.GetHomeDirectory("v002"), "--accept-double-signing-risk"}
-	recreate = append(recreate, "--agreed-height", getReportedHeight(t, cluster.Nodes[0]))
+	recreate := []string{"node", "recreate-signer-record", "--home", cluster.GetHomeDirectory("v002")}
+	(&consortium{Devnet: cluster, t: t}).waitForHeightOf(2, 0)
 	devnettest.Run(t, 1, recreate...) // The node is running.
 	requireNoError(t, cluster.Stop(t.Context(), "v002"))
-	devnettest.Run(t, 2, recreate[:4]...)
+	markPath := filepath.Join(cluster.GetHomeDirectory("v002"), "mark", "signer.mark")
+	requireNoError(t, os.Rename(markPath, markPath+".moved"))
+	expectText(t, devnettest.Run(t, 2, recreate...).Stderr, "no signer mark", "--accept-double-signing-risk")
+	requireNoError(t, os.Rename(markPath+".moved", markPath))
 	devnettest.Run(t, 0, recreate...)
 	devnettest.Run(t, 1, recreate...) // It has a record now.
 	devnettest.Restart(t, cluster, "v002")

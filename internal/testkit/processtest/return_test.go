@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
@@ -96,15 +95,9 @@ func TestStaleAgreedHeightDiscardsNoAcknowledgedBlock(t *testing.T) {
 	c.waitForHeightOf(1, 3)
 	c.stopNodes("v001")
 
-	var violation error
-	output, err := devnettest.NewCommand(t, "node", "recreate-signer-record", "--accept-double-signing-risk",
-		"--home", c.GetHomeDirectory("v001"), "--agreed-height", staleHeight).CombinedOutput()
-	if err == nil {
-		violation = fmt.Errorf("a payment was acknowledged before height %d, and the command says: %s", paidHeight+1, output)
-	} else {
-		t.Logf("%v: %s", err, output)
-	}
-	knownissue.ExpectFailure(t, "stale-agreed-height", violation)
+	output := runCommand(t, 1, "node recreate-signer-record --accept-double-signing-risk --home %s --agreed-height %s", c.GetHomeDirectory("v001"), staleHeight)
+	expectText(t, output, "the signer mark", "and this node is at "+staleHeight, "successor chain")
+	c.waitForOperatorPage(2, "/readyz", http.StatusServiceUnavailable, "the signer mark shows")
 }
 
 func TestStatusListsARetiredValidatorWhileTheSetHasIt(t *testing.T) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
@@ -18,10 +19,32 @@ func holdsConfirmedBlock(durable *store.Store, confirm types.Statement) bool {
 	return err == nil && committed.NextContext.GetHash() == confirm.ValueHash
 }
 
+// checkMark checks that only a confirm is ever signed below a position that the signer mark must remember.
+func (c *cluster) checkMark(signer *node, statement types.Statement) {
+	position := consensus.Position{Height: statement.Height, Round: statement.Round}
+	if statement.Type == types.Confirm {
+		position.Height++
+	}
+	if marked := signer.signatures.marked; position.Compare(marked) >= 0 {
+		signer.signatures.marked = position
+	} else if statement.Type != types.Confirm {
+		c.fail("%v signed %s below its signer mark %v", signer, describeStatement(statement), marked)
+	}
+}
+
+// readDurableMark returns the signer mark that would survive a power loss now, or nil.
+func (n *node) readDurableMark() *consensus.VotingState {
+	_, mark, err := signermark.Open(n.markDisk.Clone().CrashLosingUnsynced(), markPath, n.cluster.chain.ID)
+	return modelchain.Must(mark, err)
+}
+
 // checkDurableStatement is "sync, then send", for a sample of the statements.
 func (c *cluster) checkDurableStatement(signer *node, statement types.Statement) {
 	if !c.drawChance(c.config.diskAuditRate) {
 		return
+	}
+	if mark := signer.readDurableMark(); mark == nil || mark.Position.Compare(signer.signatures.marked) < 0 {
+		c.fail("%v sent %s before its signer mark was durable", signer, describeStatement(statement))
 	}
 	durable := signer.openDurableStore()
 	if statement.Type == types.Confirm {

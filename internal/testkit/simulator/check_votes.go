@@ -25,6 +25,8 @@ type signatureHistory struct {
 	// highest is the highest position of a proposal, prevote or precommit, and highestBeforeRollback
 	// its value at the latest rollback.
 	highest, highestBeforeRollback consensus.Position
+	// marked is the highest position of any statement since the signer mark was last lost.
+	marked consensus.Position
 	// wipedHeight is the highest height of a vote before the latest wipe, unless a backup was restored since.
 	wipedHeight types.Height
 	// lock is the latest precommit, unless a rollback may have erased it.
@@ -67,6 +69,7 @@ func (c *cluster) checkStatement(signer *node, statement types.Statement) {
 	c.votes.signers[statement] |= newKeySet(signer.identity)
 	if signer.isHonest() {
 		c.checkSelfConsistency(signer, statement)
+		c.checkMark(signer, statement)
 		c.checkDurableStatement(signer, statement)
 		if statement.Type == types.Prevote {
 			c.recordPrevote(statement)

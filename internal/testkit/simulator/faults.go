@@ -99,9 +99,11 @@ func (f *faultInjector) heal() {
 	f.resetNetwork()
 	f.healLinks()
 	for _, target := range f.nodes {
-		target.disk.CrashAtWrite(0)
-		target.disk.SetCapacity(0)
-		target.disk.SetSyncError(nil)
+		for _, disk := range []*crashfs.FS{target.disk, target.markDisk} {
+			disk.CrashAtWrite(0)
+			disk.SetCapacity(0)
+			disk.SetSyncError(nil)
+		}
 		target.setClockOffset(0)
 		target.sendsUntilPowerLoss, target.onUnplannedStop = 0, nil
 		if target.isHonest() {
@@ -146,9 +148,23 @@ func (f *faultInjector) cutAllPower(*node) bool {
 	return true
 }
 
+// drawDisk returns the disk of the signer mark for a quarter of the faults.
+func (f *faultInjector) drawDisk(target *node) *crashfs.FS {
+	return drawElement(f.Scheduler, target.disk, target.disk, target.disk, target.markDisk)
+}
+
+// drawMarkLoss erases the signer mark in half of the calls, so that the fence is also tested alone.
+func (f *faultInjector) drawMarkLoss(target *node) {
+	if f.drawChance(0.5) {
+		f.tracef("%v loses its signer mark", target)
+		f.counts["lost signer mark"]++
+		target.loseMark()
+	}
+}
+
 // crashAtWrite also hits the recovery of a node that is down.
 func (f *faultInjector) crashAtWrite(target *node) bool {
-	target.disk.CrashAtWrite(1 + f.Random.IntN(12))
+	f.drawDisk(target).CrashAtWrite(1 + f.Random.IntN(12))
 	return true
 }
 
@@ -167,14 +183,14 @@ func (f *faultInjector) pauseNode(target *node) bool {
 }
 
 func (f *faultInjector) fillDisk(target *node) bool {
-	disk := target.disk
+	disk := f.drawDisk(target)
 	disk.SetCapacity(1 + disk.GetUsedBytes() + f.Random.Int64N(1000))
 	f.undoLater(func() { disk.SetCapacity(0) })
 	return true
 }
 
 func (f *faultInjector) failSyncs(target *node) bool {
-	disk := target.disk
+	disk := f.drawDisk(target)
 	disk.SetSyncError(syscall.EIO)
 	f.undoLater(func() { disk.SetSyncError(nil) })
 	return true
@@ -216,7 +232,8 @@ func (f *faultInjector) wipeDisk(target *node) bool {
 	if !f.canDamageDisk(target) {
 		return false
 	}
-	target.wipeDisk()
+	target.wipeData()
+	f.drawMarkLoss(target)
 	f.startLater(target)
 	return true
 }
@@ -236,7 +253,8 @@ func (f *faultInjector) rollBackDisk(target *node) bool {
 func (f *faultInjector) restoreBackup(target *node) {
 	if !f.isHealed && f.canDamageDisk(target) {
 		f.tracef("%v is restored from a backup", target)
-		target.restoreDisk(f.backups[target].Clone())
+		target.restoreData(f.backups[target].Clone())
+		f.drawMarkLoss(target)
 		f.startLater(target)
 	}
 }
@@ -250,7 +268,8 @@ func (f *faultInjector) corruptDisk(target *node) bool {
 		path, offset := target.disk.CorruptRandomByte(f.Random.Uint64())
 		f.tracef("%v has a corrupted byte %d in %s", target, offset, path)
 	}
-	target.restoreDisk(target.disk)
+	target.restoreData(target.disk)
+	f.drawMarkLoss(target)
 	f.startLater(target)
 	return true
 }

@@ -26,7 +26,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const dataDirectory = "/data"
+const (
+	dataDirectory = "/data"
+	markPath      = "/mark/signer.mark"
+)
 
 // node is one machine: its disk and clock outlive its processes.
 type node struct {
@@ -37,9 +40,11 @@ type node struct {
 	// isByzantine says that the adversary operates the endpoint, and no replica runs.
 	isByzantine bool
 	// isRetired keeps the node down for the rest of the run.
-	isRetired   bool
-	scheme      types.Scheme
-	disk        *crashfs.FS
+	isRetired bool
+	scheme    types.Scheme
+	disk      *crashfs.FS
+	// markDisk holds the signer mark. It loses power together with disk.
+	markDisk    *crashfs.FS
 	clockOffset time.Duration
 	// diskDelay bounds the duration of background work.
 	diskDelay time.Duration
@@ -73,7 +78,7 @@ func (c *cluster) addNode(identity int, hasKey bool) {
 	added := &node{
 		cluster: c, label: len(c.nodes), identity: identity, peerID: modelchain.GetNodeKey(identity).GetPublicKey(), hasKey: hasKey,
 		isByzantine: slices.Contains(c.config.byzantine, identity), scheme: modelscheme.Scheme{},
-		disk: crashfs.New(), diskDelay: 2 * time.Millisecond,
+		disk: crashfs.New(), markDisk: crashfs.New(), diskDelay: 2 * time.Millisecond,
 	}
 	if hasKey && !added.isByzantine {
 		if err := replica.CreateSignerRecord(added.disk, dataDirectory, added.getStoreOptions()); err != nil {
@@ -151,7 +156,7 @@ func (n *node) newReplicaConfig() replica.Config {
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if n.hasKey {
-		config.ValidatorKey = n.getKey()
+		config.ValidatorKey, config.MarkFS, config.MarkPath = n.getKey(), n.markDisk, markPath
 	}
 	config.Hooks.OnView = func(view *schedule.View) {
 		n.view = view
@@ -240,6 +245,7 @@ func (n *node) stopProcess() {
 	c := n.cluster
 	c.tracef("%v stops", n)
 	n.process.Stop()
+	n.markDisk = n.markDisk.Clone() // Releases the file lock.
 	n.process, n.replica, n.view, n.sendsUntilPowerLoss = nil, nil, nil, 0
 	n.status.IsRecovered, n.status.IsVoting = false, false
 	for _, other := range c.nodes {
@@ -257,22 +263,38 @@ func (n *node) kill() {
 func (n *node) cutPower() {
 	n.stopProcess()
 	if n.cluster.drawChance(0.5) {
-		n.disk = n.disk.CrashLosingUnsynced()
+		n.disk, n.markDisk = n.disk.CrashLosingUnsynced(), n.markDisk.CrashLosingUnsynced()
 	} else {
-		n.disk = n.disk.Crash(n.cluster.Random.Uint64())
+		seed := n.cluster.Random.Uint64()
+		n.disk, n.markDisk = n.disk.Crash(seed), n.markDisk.Crash(seed+1)
 	}
 }
 
-// restoreDisk stops the node and gives it an older or damaged disk.
+// restoreDisk is restoreData on a new machine, which has no signer mark, so that only the fence guards the key.
 func (n *node) restoreDisk(disk *crashfs.FS) {
+	n.restoreData(disk)
+	n.loseMark()
+}
+
+// loseMark erases the signer mark of a stopped node.
+func (n *node) loseMark() { n.markDisk, n.signatures.marked = crashfs.New(), consensus.Position{} }
+
+// restoreData stops the node and gives it an older or damaged disk. The signer mark stays.
+func (n *node) restoreData(disk *crashfs.FS) {
 	n.stopProcess()
 	n.disk, n.hasDamagedDisk, n.wasEverDamaged, n.repairHeight = disk, true, true, 0
 	n.signatures.handleRollback()
 }
 
-// wipeDisk stops the node and gives it an empty disk.
+// wipeDisk stops the node and erases its data and its signer mark.
 func (n *node) wipeDisk() {
-	n.restoreDisk(crashfs.New())
+	n.wipeData()
+	n.loseMark()
+}
+
+// wipeData stops the node and gives it an empty disk. The signer mark stays.
+func (n *node) wipeData() {
+	n.restoreData(crashfs.New())
 	n.signatures.handleWipe()
 }
 

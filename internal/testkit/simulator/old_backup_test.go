@@ -2,20 +2,23 @@ package simulator
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // runOldBackupScript runs steps once restoredCount validators have started, cut off from the others, on backups of an epoch in
-// which they were a quorum. They now have under a third of the power.
+// which they were a quorum. They now have under a third of the power, and have lost their signer marks.
 func runOldBackupScript(t *testing.T, restoredCount int, steps func(s *script, restored []*node)) {
+	t.Helper()
+	runRestoreScript(t, restoredCount, (*node).restoreDisk, steps)
+}
+
+func runRestoreScript(t *testing.T, restoredCount int, restore func(*node, *crashfs.FS), steps func(s *script, restored []*node)) {
 	t.Helper()
 	newPowers := func(restoredPower types.Power) []types.Power {
 		return append(slices.Repeat([]types.Power{restoredPower}, restoredCount), 5, 5, 5)
@@ -33,7 +36,7 @@ func runOldBackupScript(t *testing.T, restoredCount int, steps func(s *script, r
 		}
 		s.runFor(time.Minute)
 		for index, member := range restored {
-			member.restoreDisk(backups[index])
+			restore(member, backups[index])
 		}
 		s.isolateNodes(restored...)
 		s.startAll()
@@ -141,11 +144,11 @@ func TestValidatorWhosePowerRoseWhileItWasDownResumesWithAnyQuorum(t *testing.T)
 }
 
 func TestRestoredQuorumOfAnOldSetSignsNothingWhileItIsCutOff(t *testing.T) {
-	var violation error
-	runOldBackupScript(t, 1, func(s *script, _ []*node) {
-		if s.runFor(time.Minute); s.violation != nil && strings.Contains(s.violation.Error(), "before its restart it had signed") {
-			violation, s.violation = s.violation, nil
-		}
-	})
-	knownissue.ExpectFailure(t, "isolated-old-backup-signs-again", violation)
+	for _, restoredCount := range []int{1, 4} {
+		runRestoreScript(t, restoredCount, (*node).restoreData, func(s *script, restored []*node) {
+			s.runFor(time.Minute)
+			s.requireCondition(!restored[0].status.IsRecovered, "the fence was set below the signer mark")
+			s.healAndRecover()
+		})
+	}
 }

@@ -1,0 +1,127 @@
+// Package signermark stores a validator's signer mark: a copy of the signer record, without its lock, at the last
+// position at which the key signed. It is kept outside the data directory, so a wipe or a restored backup does not
+// lower it. See journal/signer-mark.md.
+//
+// The file has two slots, which are overwritten in turn, so a torn write leaves the previous mark. A slot is
+//
+//	CRC-32C of the rest (u32) | chain id | record length (u16) | record | zero padding
+package signermark
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// slotBytes is a file system block. A record of 1,000 validators with all its jumps takes under 1,300 bytes.
+	slotBytes     = 4096
+	chainIDOffset = crc32.Size
+	lengthOffset  = chainIDOffset + len(types.Hash{})
+	recordOffset  = lengthOffset + 2
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// File is an open mark file. It is not thread-safe.
+type File struct {
+	fileSystem vfs.FS
+	path       string
+	chainID    types.Hash
+	lock       io.Closer
+	// handle is nil until the first Write.
+	handle   vfs.File
+	nextSlot int64
+}
+
+// Open locks the mark file at path and returns its mark of chainID. The mark is nil if the file is missing, has no
+// intact slot, or belongs to another chain.
+func Open(fileSystem vfs.FS, path string, chainID types.Hash) (*File, *consensus.VotingState, error) {
+	file := &File{fileSystem: fileSystem, path: path, chainID: chainID}
+	err := fileSystem.CreateDirectory(filepath.Dir(path))
+	if err == nil {
+		file.lock, err = fileSystem.Lock(path + ".lock")
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the signer mark %s: %w", path, err)
+	}
+	mark, err := file.readMark()
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("read the signer mark %s: %w", path, err), file.Close())
+	}
+	return file, mark, nil
+}
+
+func (f *File) readMark() (highest *consensus.VotingState, err error) {
+	content, err := vfs.ReadFile(f.fileSystem, f.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for slot := range slices.Chunk(content, slotBytes) {
+		if len(slot) < slotBytes || binary.BigEndian.Uint32(slot) != computeChecksum(slot) || types.Hash(slot[chainIDOffset:]) != f.chainID {
+			continue
+		}
+		end := min(recordOffset+int(binary.BigEndian.Uint16(slot[lengthOffset:])), slotBytes)
+		mark, err := consensus.DecodeVotingState(slot[recordOffset:end])
+		if err != nil {
+			return nil, err
+		}
+		if highest == nil || mark.Position.Compare(highest.Position) > 0 {
+			highest = mark
+		}
+	}
+	return highest, nil
+}
+
+func computeChecksum(slot []byte) uint32 { return crc32.Checksum(slot[chainIDOffset:], checksumTable) }
+
+// Write makes record the mark, durably. Its position must not be below the mark.
+func (f *File) Write(record consensus.VotingState) error {
+	// A lock without its block, which only the data directory holds, could stall the height for ever.
+	record.Lock = nil
+	encoded, slot := record.Encode(), make([]byte, slotBytes)
+	copy(slot[chainIDOffset:], f.chainID[:])
+	binary.BigEndian.PutUint16(slot[lengthOffset:], uint16(len(encoded)))
+	copy(slot[recordOffset:recordOffset+len(encoded)], encoded)
+	binary.BigEndian.PutUint32(slot, computeChecksum(slot))
+	if err := f.writeSlot(slot); err != nil {
+		return fmt.Errorf("write the signer mark %s: %w", f.path, err)
+	}
+	return nil
+}
+
+func (f *File) writeSlot(slot []byte) (err error) {
+	// A killed process may have left either slot unsynced, so the first write replaces the file.
+	if f.handle == nil {
+		if err := vfs.WriteFileAtomically(f.fileSystem, f.path, slices.Repeat(slot, 2)); err != nil {
+			return err
+		}
+		f.handle, err = f.fileSystem.OpenForWriting(f.path)
+		return err
+	}
+	if _, err := f.handle.WriteAt(slot, f.nextSlot*slotBytes); err != nil {
+		return err
+	}
+	f.nextSlot = 1 - f.nextSlot
+	return f.handle.Sync()
+}
+
+// Close releases the file. It does nothing if f is nil.
+func (f *File) Close() (err error) {
+	if f == nil {
+		return nil
+	}
+	if f.handle != nil {
+		err = f.handle.Close()
+	}
+	return errors.Join(err, f.lock.Close())
+}
