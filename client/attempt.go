@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,17 +22,40 @@ type attempt struct {
 	batches  []*outgoingBatch
 	cancel   context.CancelFunc
 	sendTime time.Time
-	// answerDelay after startTime, the first message is due.
+	upload   *upload
+	// answerDelay after sendTime, the first message is due.
 	answerDelay time.Duration
-	// The remaining fields belong to the delivery loop. startTime is sendTime, or when a full uplink last delayed the request.
-	startTime time.Time
-	// overdueHeight is when the receipts are due.
-	overdueHeight types.Height
-	// reservedBytes is the attempt's part of uplink.submissionBytes.
-	reservedBytes                         int64
-	hasAnswered, hasReceipts, isAbandoned bool
+	// The remaining fields belong to the delivery loop. overdueHeight is when the receipts are due.
+	overdueHeight            types.Height
+	hasAnswered, hasReceipts bool
+	// stall is why the attempt was abandoned, if it was.
+	stall stall
 	// omissionTime is when the client first saw a block that should have had the batches.
 	omissionTime time.Time
+}
+
+func (a *attempt) isAbandoned() bool { return a.stall != noStall }
+
+// listPendingQueues returns the queues of the batches that rely on a.
+func (a *attempt) listPendingQueues() (queues []*firmQueue) {
+	for _, batch := range a.batches {
+		if !batch.isDone && batch.attempt == a && !slices.Contains(queues, batch.getQueue()) {
+			queues = append(queues, batch.getQueue())
+		}
+	}
+	return queues
+}
+
+// recordWindows applies the node's claims about the firms of the batches. Actions have another window.
+func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
+	for _, window := range windows {
+		index := slices.IndexFunc(a.batches, func(batch *outgoingBatch) bool {
+			return uint32(batch.firmID) == window.GetFirmId() && batch.actionSummary == nil
+		})
+		if index >= 0 {
+			a.batches[index].getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
+		}
+	}
 }
 
 // batchResult has either verified outcomes or an error.
@@ -56,11 +79,7 @@ type attemptEvent struct {
 func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attemptEvent) {
 	a.node.attemptCount.Add(1)
 	defer a.node.attemptCount.Add(-1)
-	releaseSlot := sync.OnceFunc(func() { <-c.admissionSlots })
-	defer releaseSlot()
-	defer time.AfterFunc(a.answerDelay, releaseSlot).Stop()
 	sendEvent := func(event attemptEvent) {
-		releaseSlot()
 		select {
 		case events <- event:
 		case <-ctx.Done():
@@ -96,9 +115,9 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 	for _, batch := range a.batches {
 		maxBlockCount += 1 + batch.rowCount
 	}
-	for messageCount := 0; stream.Receive(); messageCount++ {
-		if messageCount > len(a.batches)+1 || len(blocks)+len(stream.Msg().GetBlocks()) > maxBlockCount {
-			return fmt.Errorf("%w: more messages or blocks than %d batches need", verify.ErrInvalid, len(a.batches))
+	for messageCount, resultCount := 0, 0; stream.Receive(); messageCount++ {
+		if resultCount += len(stream.Msg().GetResults()); max(messageCount-1, resultCount) > len(a.batches) || len(blocks)+len(stream.Msg().GetBlocks()) > maxBlockCount {
+			return fmt.Errorf("%w: more messages, results or blocks than %d batches need", verify.ErrInvalid, len(a.batches))
 		}
 		if err := blocks.addBlocks(ctx, c.chain, a.node, stream.Msg().GetBlocks()); err != nil {
 			return err
@@ -109,6 +128,7 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 				return err
 			}
 		}
+		a.recordWindows(stream.Msg().GetWindows())
 		report(results)
 	}
 	if err := stream.Err(); err != nil {

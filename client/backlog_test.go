@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,72 +10,95 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The admission window of an idle client holds two jobs.
+// windowWork is the window of the nodes. A client may have a quarter more, and a batch beyond that.
 const (
-	jobRowCount    = 8192
-	windowRowCount = 2 * jobRowCount
+	windowWork        = 400
+	maxWindowRowCount = windowWork * 5 / 4
 )
 
-// newFullJobClient returns a client that starts a job only when it is full, or at Flush.
-func (f *fixture) newFullJobClient() *client.Client {
-	return f.openClient(f.newConfig(0, 1), client.Options{Linger: time.Hour, Timeout: 2 * time.Minute})
+// openLimitedClient returns a client that knows the window of firm 0, and starts rows only at EndLinger or Flush.
+func (f *fixture) openLimitedClient(options client.Options) *client.Client {
+	f.setFaults(nodeFaults{windowWork: windowWork})
+	options.Linger = time.Hour
+	c := f.openClient(f.newConfig(0, 1), options)
+	f.requireStatus(client.StatusSettled, f.settleEach(c, newRows(0, "first-", 1))...)
+	return c
 }
 
-func TestBacklogStaysUnsignedWhileNodesAreOverloaded(t *testing.T) {
-	f := newFixture(t, longWindow)
-	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 100}})
-	c := f.newFullJobClient()
-	firstResults := f.submitEach(c, newRows(0, "first-", windowRowCount))
-	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount })
-	laterResults := f.submitEach(c, newRows(0, "later-", jobRowCount))
-	submissionCount := f.getSubmissionCount()
-	f.waitUntil(func() bool { return f.getSubmissionCount() > submissionCount+12 })
-	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != windowRowCount {
-		t.Errorf("%d rows were signed during the overload, expected %d", signedRowCount, windowRowCount)
-	}
-	f.setFaults(nodeFaults{})
-	f.flush(c)
-	f.requireStatus(client.StatusSettled, append(firstResults, laterResults...)...)
+// startBacklog submits rowCount rows of firm 0 while the nodes refuse its batches, and waits for several retries.
+func (f *fixture) startBacklog(c *client.Client, code zuvarov1.ErrorCode, rowCount int) []client.Result {
+	f.setFaults(nodeFaults{windowWork: windowWork, refusal: &zuvarov1.Error{Code: code, RetryAfterMs: 50}, refusedFirm: new(types.FirmID(0))})
+	submissionCount, results := f.getSubmissionCount(), f.submitEach(c, newRows(0, "backlog-", rowCount))
+	c.EndLinger()
+	f.waitUntil(func() bool { return f.getSubmissionCount() > submissionCount+4 })
+	return results
 }
 
-// Batches that the chain cannot include within the reference window expire, and cost another check and signature each time.
-func TestSignedBacklogIsLimitedToTheSignaturesOfTwoBlocks(t *testing.T) {
-	const blockSignatureCount, fullJobBatchCount = 512, 1024
-	powers := []types.Power{1, 1, 1, 1}
-	f := newFixtureOn(t, newWeightedChain(t, longWindow, powers, powers, func(p *types.Parameters) { p.MaxBlockSignatures = blockSignatureCount }))
-	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 100}})
-	c := f.openClient(f.newConfig(0, 1), client.Options{Linger: time.Hour, Timeout: 2 * time.Minute, MaxBatch: 1})
-	firstResults := f.submitEach(c, newRows(0, "first-", 2*blockSignatureCount))
-	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == 2*blockSignatureCount })
-	laterResults := f.submitEach(c, newRows(0, "later-", fullJobBatchCount))
-	submissionCount := f.getSubmissionCount()
-	f.waitUntil(func() bool { return f.getSubmissionCount() > submissionCount+32 })
-	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != 2*blockSignatureCount {
-		t.Errorf("%d rows were signed during the overload, expected %d", signedRowCount, 2*blockSignatureCount)
+func TestRowsBeyondTheWindowStayUnsigned(t *testing.T) {
+	t.Parallel()
+	for maxBatch, maxRowCount := range map[int]uint64{0: maxWindowRowCount, 1: maxWindowRowCount/uint64(types.RowWork+types.SignatureWork) + 1} {
+		f := newFixture(t, longWindow)
+		c := f.openLimitedClient(client.Options{MaxBatch: maxBatch})
+		results := f.startBacklog(c, zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, 4*int(maxRowCount))
+		if signedRowCount := c.GetStatistics().SignedRowCount - 1; signedRowCount > maxRowCount || signedRowCount < maxRowCount/4 {
+			t.Errorf("MaxBatch %d: %d rows were signed during the overload, expected up to %d", maxBatch, signedRowCount, maxRowCount)
+		}
+		f.setFaults(nodeFaults{windowWork: windowWork})
+		f.flush(c)
+		f.requireStatus(client.StatusSettled, results...)
 	}
-	f.setFaults(nodeFaults{})
-	f.flush(c)
-	f.requireStatus(client.StatusSettled, append(firstResults, laterResults...)...)
 }
 
 func TestPermanentlyRefusedRowsDoNotBlockLaterOnes(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, longWindow)
-	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, RetryAfterMs: 1000}})
-	c := f.newFullJobClient()
-	f.submitEach(c, newRows(0, "row-", windowRowCount+jobRowCount))
-	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount+jobRowCount })
+	c := f.openLimitedClient(client.Options{})
+	f.startBacklog(c, zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, 3*maxWindowRowCount)
+	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == 1+3*maxWindowRowCount })
 }
 
 func TestBacklogOfOneFirmDoesNotBlockAnother(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, longWindow)
-	overload := &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 1000}
-	f.setFaults(nodeFaults{refusal: overload, refusedFirm: new(types.FirmID(0))})
-	c := f.newFullJobClient()
-	f.submitEach(c, newRows(0, "first-", windowRowCount))
-	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount })
-	f.submitEach(c, newRows(0, "later-", jobRowCount-1))
-	f.requireStatus(client.StatusSettled, f.settle(c, newRow(1, "other", 1))...)
-	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != windowRowCount+1 {
-		t.Errorf("%d rows were signed, expected %d", signedRowCount, windowRowCount+1)
+	c := f.openLimitedClient(client.Options{})
+	results := f.startBacklog(c, zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, 4*maxWindowRowCount)
+	otherResults := f.submitEach(c, newRows(1, "other-", 2*maxWindowRowCount))
+	c.EndLinger()
+	f.waitUntil(func() bool { return c.GetPendingRowCount() == len(results) })
+	f.requireStatus(client.StatusSettled, otherResults...)
+
+	_ = c.Close()
+	f.requireStatus(client.StatusUnknown, results...)
+	signedRowCount := int(c.GetStatistics().SignedRowCount) - 1 - len(otherResults)
+	for index, result := range results {
+		if signedRowCount > maxWindowRowCount || !errors.Is(result.Err, client.ErrClosed) || errors.Is(result.Err, client.ErrNotSent) != (index >= signedRowCount) {
+			t.Fatalf("row %d has the error %v after %d rows were signed", index, result.Err, signedRowCount)
+		}
+	}
+}
+
+func TestFileSettlesBehindAProxyWithABodyLimit(t *testing.T) {
+	t.Parallel()
+	f, rows := newFixture(t, longWindow), newRows(0, "SETTLEMENT-RUN-PAYMENT-", 3000)
+	f.setFaults(nodeFaults{maxBodyBytes: 16 << 10})
+	first := f.settleEach(f.newClient(0), rows)
+	f.requireStatus(client.StatusSettled, first...)
+	f.requireSamePositions(first, f.settleEach(f.newClient(0), rows))
+}
+
+func TestBatchThatAProxyRefusesIsSignedAgainInParts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{maxBodyBytes: 8 << 10})
+	// The reference check fits the limit.
+	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Hour})
+	rows := newRows(0, "r", 500)
+	for index := range rows {
+		rows[index].Transfer.Debit = 1 << 50
+	}
+	results := f.settleEach(c, rows)
+	f.requireStatus(client.StatusSettled, results...)
+	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != 1000 || results[0].IsRepeat {
+		t.Errorf("%d rows were signed and IsRepeat is %t, expected 1000 and false", signedRowCount, results[0].IsRepeat)
 	}
 }

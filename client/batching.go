@@ -20,8 +20,10 @@ type outgoingBatch struct {
 	// entries is one group or action, or transfers of one firm.
 	entries  []*entry
 	rowCount int
-	// data, lastHeight, the end of the window, and actionSummary, if the batch is an action, are set by signing.
+	rowBytes int
+	// data, firmID, lastHeight, the end of the window, and actionSummary, if the batch is an action, are set by signing.
 	data          []byte
+	firmID        types.FirmID
 	lastHeight    types.Height
 	actionSummary *types.ActionSummary
 	// wasChecked says that this client found all references unused.
@@ -40,20 +42,27 @@ type outgoingBatch struct {
 	refusingNodes, repeatingNodes, expiringNodes []*node
 }
 
+func (b *outgoingBatch) getQueue() *firmQueue { return b.entries[0].queue }
+
 // packBatches distributes entries over batches, in order of each batch's first entry.
-func packBatches(entries []*entry, maxBatch int) []*outgoingBatch {
+func packBatches(entries []*entry, maxBatch, maxBytes int) []*outgoingBatch {
+	// reservedBytes exceeds the size of a batch of one row.
+	const reservedBytes = 2048
 	var batches []*outgoingBatch
+	var encodedRow []byte
 	openBatches := map[*firm]*outgoingBatch{}
 	for _, e := range entries {
 		key := e.rows[0].firm
 		batch := openBatches[key]
-		if e.joint != nil || batch == nil || batch.rowCount == maxBatch {
+		if e.joint != nil || batch == nil || batch.rowCount == maxBatch || batch.rowBytes > maxBytes-reservedBytes {
 			batch = &outgoingBatch{wasChecked: !e.isNew}
 			if batches = append(batches, batch); e.joint == nil {
 				openBatches[key] = batch
 			}
 		}
 		batch.entries, batch.rowCount = append(batch.entries, e), batch.rowCount+len(e.rows)
+		encodedRow = e.rows[0].transfer.AppendTo(encodedRow[:0])
+		batch.rowBytes += len(encodedRow)
 	}
 	return batches
 }
@@ -69,7 +78,7 @@ func (j *job) signAndDeliver(entries []*entry) {
 		j.failEntries(StatusUnknown, err, entries...)
 		return
 	}
-	batches := packBatches(entries, j.options.MaxBatch)
+	batches := packBatches(entries, j.options.MaxBatch, min(j.pool.getBodyLimit(), types.MaxBatchBytes))
 	// One flag says for all batches of a request whether the node may skip its own reference check.
 	j.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checkedHeight)
 	j.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checkedHeight)
@@ -107,7 +116,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
-	batch.actionSummary = signed.GetRowOutcome(0).Action
+	batch.firmID, batch.actionSummary = signed.Signers[0].Firm, signed.GetRowOutcome(0).Action
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	saltSeed, protocol2Height := new(signed.GetRowSaltSeed()), noHeightLimit
 	if c.isInProtocol3() {
@@ -115,7 +124,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	}
 	firstRow := 0
 	for _, e := range batch.entries {
-		e.saltSeed, e.protocol2Height, e.firstRow, firstRow = saltSeed, protocol2Height, firstRow, firstRow+len(e.rows)
+		e.signedRows, e.protocol2Height, firstRow = signedRows{saltSeed, firstRow}, protocol2Height, firstRow+len(e.rows)
 		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, max(e.requiredHeight, batch.lastHeight)
 		if e.isReplaceable = false; e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,8 +16,6 @@ import (
 const (
 	// maxCheckWorkers bounds the reference checks of one firm that are in flight.
 	maxCheckWorkers = 8
-	// A lookup in flight is canceled if it has more than maxLookupExcessFactor times the references that the uplink allows.
-	maxLookupExcessFactor = 4
 	// maxCheckBackoff is the longest delay between the passes of a firm whose checks fail.
 	maxCheckBackoff = 250 * time.Millisecond
 )
@@ -29,8 +26,8 @@ type checkQueue struct {
 	lookUp func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error)
 	// pendingErr explains a timeout before any lookup has failed: one silent node keeps a lookup open for passTimeout.
 	pendingErr error
-	// uplink, if set, limits the size of a lookup.
-	uplink *uplink
+	// uploads, if set, limits how many calls one lookup merges.
+	uploads *uploadWindow
 
 	mutex       sync.Mutex
 	calls       []*checkCall
@@ -47,8 +44,6 @@ type checkCall struct {
 	ctx       context.Context
 	transfers []types.Transfer
 	minHeight types.Height
-	// firstIndex is where the next shortened lookup starts.
-	firstIndex int
 
 	done   chan struct{}
 	answer indexAnswer
@@ -56,9 +51,9 @@ type checkCall struct {
 }
 
 // fetchAnswer waits until a lookup decides the reference of at least one of transfers or fails for good, or until ctx ends.
-// lifetime bounds the lookups, which serve other callers too. The first shortened lookup starts at firstIndex.
-func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []types.Transfer, minHeight types.Height, firstIndex int) (*indexAnswer, error) {
-	call := &checkCall{ctx: ctx, transfers: transfers, minHeight: minHeight, firstIndex: firstIndex, done: make(chan struct{})}
+// lifetime bounds the lookups, which serve other callers too.
+func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
+	call := &checkCall{ctx: ctx, transfers: transfers, minHeight: minHeight, done: make(chan struct{})}
 	q.mutex.Lock()
 	q.calls = append(q.calls, call)
 	q.startWorker(lifetime)
@@ -109,7 +104,7 @@ func (q *checkQueue) takeCalls(lifetime context.Context) (calls []*checkCall) {
 	mayContinue := q.workerCount <= q.getWorkerLimit() && lifetime.Err() == nil
 	for referenceCount := 0; mayContinue && len(q.calls) > 0; q.calls[0], q.calls = nil, q.calls[1:] {
 		if call := q.calls[0]; call.ctx.Err() == nil {
-			if referenceCount += len(call.transfers); len(calls) > 0 && (referenceCount > min(zuvarov1.MaxReferences, q.uplink.getReferenceLimit()) || q.failureCount > 0) {
+			if referenceCount += len(call.transfers); len(calls) > 0 && (referenceCount > q.getReferenceLimit() || q.failureCount > 0) {
 				q.startWorker(lifetime)
 				break
 			}
@@ -130,7 +125,7 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 		transfers, minHeight = append(transfers, call.transfers...), max(minHeight, call.minHeight)
 	}
 	refusalCount := q.refusalCount.Load()
-	answer, err := q.lookUpWithinLimit(lifetime, transfers, minHeight, calls)
+	answer, err := q.lookUp(lifetime, transfers, minHeight)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err != nil && !isPermanent(err) && !errors.Is(err, errTooFewEndpoints) {
@@ -147,7 +142,6 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	for _, call := range calls {
 		if call.answer, call.err = (indexAnswer{}), err; err == nil {
 			call.answer = answer.getRange(offset, len(call.transfers))
-			call.answer.nextIndex = answer.nextIndex
 		}
 		if offset += len(call.transfers); call.answer.hasDecidedReference() {
 			close(call.done)
@@ -158,35 +152,31 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	return 0
 }
 
-// lookUpWithinLimit is lookUp within the uplink's limit. If calls has one element, the references beyond that stay undecided, and
-// their caller asks again. A lookup that started before the link was found full fails, so that smaller ones replace it and its copies.
-func (q *checkQueue) lookUpWithinLimit(ctx context.Context, transfers []types.Transfer, minHeight types.Height, calls []*checkCall) (*indexAnswer, error) {
-	firstIndex, sentCount := 0, len(transfers)
-	if len(calls) == 1 {
-		sentCount = min(sentCount, q.uplink.getReferenceLimit())
-		firstIndex = min(calls[0].firstIndex, len(transfers)-sentCount)
+func (q *checkQueue) getReferenceLimit() int {
+	if q.uploads == nil {
+		return zuvarov1.MaxReferences
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if requiredLimit := sentCount / maxLookupExcessFactor; requiredLimit > minLookupReferences {
-		go func() {
-			for wait.ForDelay(ctx, probeInterval) == nil {
-				if q.uplink.getReferenceLimit() < requiredLimit {
-					cancel(fmt.Errorf("the client's uplink is too slow for a lookup of %d references", sentCount))
-				}
-			}
-		}()
+	_, limit := q.uploads.getUsage()
+	return int(min(zuvarov1.MaxReferences, limit/typicalRowBytes))
+}
+
+// countDueReferences returns how many references wait for a worker. While lookups fail it returns 0, so that later
+// rows get their turn: receipts may decide those.
+func (q *checkQueue) countDueReferences() (count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for index := 0; index < len(q.calls) && q.failureCount == 0; index++ {
+		count += len(q.calls[index].transfers)
 	}
-	answer, err := q.lookUp(ctx, transfers[firstIndex:][:sentCount], minHeight)
-	// Without a quorum, receipts can still decide the later references.
-	if err == nil {
-		calls[0].firstIndex = 0
-	} else if errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
-		calls[0].firstIndex = (firstIndex + sentCount) % max(len(transfers), 1)
+	return count
+}
+
+// addLastError adds to err why the lookups fail, if they do. q may be nil.
+func (q *checkQueue) addLastError(err error) error {
+	if q == nil {
+		return err
 	}
-	if err == nil && sentCount < len(transfers) {
-		answer = answer.padWithUndecided(firstIndex, len(transfers))
-		answer.nextIndex = (firstIndex + sentCount) % len(transfers)
-	}
-	return answer, err
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return addLastError(err, q.lastErr)
 }

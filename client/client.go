@@ -27,19 +27,18 @@ type Client struct {
 	// minOtherFirms is Config.MinOtherFirms with its default.
 	minOtherFirms int
 	// readKeys are presented with balance reads.
-	readKeys  []FirmKey
-	pool      *nodePool
-	chain     *chainTracker
-	witnesses witnessTracker
-	linger    *lingerPolicy
-	queue     submissionQueue
+	readKeys   []FirmKey
+	pool       *nodePool
+	chain      *chainTracker
+	witnesses  witnessTracker
+	linger     *lingerPolicy
+	dispatcher dispatcher
+	stalls     stallDetector
+	// keylessQueue takes the drafts for which the client holds no key.
+	keylessQueue *firmQueue
 	// capacity has one unit for each row that may be pending.
 	capacity *semaphore.Weighted
 	receipts receiptQueue
-	// admissionSlots has one element for each submission whose first answer is neither received nor overdue.
-	admissionSlots chan struct{}
-	resendBudget   resendBudget
-	window         admissionWindow
 
 	// lifetime ends with ErrClosed or a ForkError as its cause.
 	lifetime      context.Context
@@ -55,10 +54,11 @@ type Client struct {
 	protocol2Height, protocol3StopHeight atomic.Uint64
 	handleFork                           sync.Once
 
-	// activeJobCount jobs with activeRowCount rows are unfinished.
-	activeJobCount atomic.Int64
-	activeRowCount atomic.Int64
-	counters       counters
+	// pendingRowCount rows have no result. activeRowCount of them are in the activeJobCount jobs that had no backlog.
+	pendingRowCount atomic.Int64
+	activeJobCount  atomic.Int64
+	activeRowCount  atomic.Int64
+	counters        counters
 	// feedStallCount reads of the feed have ended with a short page since the last one that met none.
 	feedStallCount atomic.Int64
 
@@ -72,10 +72,9 @@ type firm struct {
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
 	checks       checkQueue
+	queue        *firmQueue
 	// protocolLookup has one unit, so that the receipts of one block share a lookup.
 	protocolLookup *semaphore.Weighted
-	// pendingRowCount counts the firm's rows without a result.
-	pendingRowCount atomic.Int64
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }
@@ -118,9 +117,7 @@ func New(config Config, options Options) (*Client, error) {
 		genesis: config.Genesis, chainID: anchor.GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
-		receipts:       receiptQueue{slots: semaphore.NewWeighted(maxReceiptRequests), waitingRows: map[firmHeight][]*queuedReceipt{}},
-		window:         admissionWindow{idleRowCount: getIdleWindowRows(parameters.MaxBlockSignatures, options.MaxBatch)},
-		admissionSlots: make(chan struct{}, maxUnansweredAttempts),
+		receipts: receiptQueue{slots: semaphore.NewWeighted(maxReceiptRequests), waitingRows: map[firmHeight][]*queuedReceipt{}},
 	}
 	c.chain = newChainTracker(newEpochFollower(anchor, config.StateDirectory), c.stopAtFork)
 	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {
@@ -132,6 +129,8 @@ func New(config Config, options Options) (*Client, error) {
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
 	c.chain.saved = loadSavedBlocks(c.lifetime, config.StateDirectory, c.chainID, c.options)
 	c.witnesses.client = c
+	c.stalls.pool, c.stalls.blockInterval = c.pool, parameters.GetBlockInterval()
+	c.initializeDispatcher()
 	c.warnOfMissingWitnesses()
 	return c, nil
 }
@@ -164,7 +163,8 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		}
 		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences, protocolLookup: semaphore.NewWeighted(1)}
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
-		f.checks.uplink = &c.pool.uplink
+		f.queue = newFirmQueue(&f.checks, &c.pool.uploadDeadline, len(keys))
+		f.checks.uploads = &f.queue.uploads
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 			return c.lookUpReferences(ctx, f, transfers, minHeight)
 		}
@@ -195,7 +195,8 @@ func (c *Client) GetStatistics() Statistics {
 // results. It returns the ForkError if the client saw a fork.
 func (c *Client) Close() error {
 	c.stop(ErrClosed)
-	c.flushQueue()
+	c.dispatcher.endLinger()
+	c.dispatcher.releaseBacklogs()
 	c.tasks.Wait()
 	c.handleFork.Do(func() {}) // Waits for a report that is under way.
 	c.chain.closeEpochFile()

@@ -15,26 +15,16 @@ import (
 const (
 	// reviewInterval is how often a delivery looks for stalled attempts and due retries.
 	reviewInterval = 20 * time.Millisecond
-	// overdueBlockCount blocks without the batches mean that their entry node withholds them.
-	overdueBlockCount = 3
-	// receiptRoundTripCount round trips of the network cover the dissemination and the votes of two blocks.
-	receiptRoundTripCount = 4
 	// maxAbandonedAttempts stalled requests stay open, in case they answer after all.
 	maxAbandonedAttempts = 2
-	// maxUnansweredAttempts makes a backlog wait in the client. In an entry node's queue it would exceed the
-	// hedge delay and be sent again.
-	maxUnansweredAttempts = 256
 	// maxAnswerDelay bounds the wait for a first answer, which the stalls of an outage would otherwise raise to a minute.
 	maxAnswerDelay = 2 * maxHedgeDelay
-	// maxBudgetDelay is the age from which a stalled attempt is abandoned even if the resend budget is empty.
-	maxBudgetDelay = 8 * time.Second
-	// maxUploadTime is the age up to which a full uplink keeps the first attempt of a delivery from being abandoned.
-	maxUploadTime = 8 * time.Second
-	// For backlogMemory after a late receipt, the chain is taken to have a backlog.
-	backlogMemory = 10 * time.Second
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
 )
+
+var errTooManyLookalikes = errors.New("the reference window has reached its limit of lookalikes of this reference, " +
+	"and the row waits until they leave it; submit it again later, or use references that differ in their letters or digits")
 
 // delivery sends signed batches to entry nodes until each has a receipt or cannot execute any more.
 // Sending the same bytes again is always safe, so any doubt about a node leads to another one.
@@ -49,9 +39,7 @@ type delivery struct {
 	// stallCount makes each further attempt wait longer for an answer, so that resends do not feed an overload.
 	// overdueCount of the stalls were blocks without the batches, and do the same for the wait in blocks.
 	stallCount, overdueCount int
-	// wasLate says that an attempt was overdue or older than getReceiptTimeout, whether or not it was abandoned.
-	wasLate bool
-	lastErr error
+	lastErr                  error
 	// rechecks collects entries for another reference check.
 	rechecks []*entry
 }
@@ -60,28 +48,21 @@ func (j *job) deliverBatches(batches []*outgoingBatch) {
 	d := &delivery{job: j, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
-	for due := batches; d.pendingCount > 0; {
-		var admissionSlots chan<- struct{}
-		if len(due) > 0 && d.pool.uplink.hasSpace(d.pool.uplink.submissionBytes.Load()) {
-			admissionSlots = d.admissionSlots
-		}
+	for d.sendDueBatches(); d.pendingCount > 0; {
 		select {
-		case admissionSlots <- struct{}{}:
-			d.sendBatches(due)
 		case event := <-d.events:
 			d.handleEvent(event)
-			d.updateWindow()
 		case <-ticker.C:
 			d.abandonStalledAttempts()
 		case <-j.ctx.Done():
 			d.failPendingBatches()
 		}
-		due = d.collectDueBatches()
+		d.sendDueBatches()
 		j.checkLater(d.rechecks, 0)
 		d.rechecks = nil
 	}
 	for _, a := range d.attempts {
-		d.releaseBytes(a)
+		a.upload.releaseBytes()
 		// A moment's grace lets a finished stream end without a reset.
 		time.AfterFunc(reviewInterval, a.cancel)
 	}
@@ -103,43 +84,37 @@ func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 	return due
 }
 
-// updateWindow counts the batches that no node has admitted, or whose receipts are late, in the admission window.
-// A permanent refusal is no sign of overload, and its retries last for a reference window.
-func (d *delivery) updateWindow() {
-	for _, batch := range d.batches {
-		occupiesWindow := batch.refusal == nil && (d.wasLate || batch.attempt == nil || !batch.attempt.hasAnswered)
-		if !batch.isDone && batch.entries[0].occupiesWindow != occupiesWindow {
-			d.setWindowOccupancy(batch.entries, occupiesWindow)
+// sendDueBatches sends as many as the upload window of the largest one's firm allows. Batches may exceed
+// its limit twofold, so that they go before further rows are checked.
+func (d *delivery) sendDueBatches() {
+	for due := d.collectDueBatches(); len(due) > 0; {
+		window := &slices.MaxFunc(due, func(a, b *outgoingBatch) int { return len(a.data) - len(b.data) }).getQueue().uploads
+		pendingBytes, limit := window.getUsage()
+		if pendingBytes >= 2*limit {
+			return
 		}
+		entryNode := d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.pendingRowCount.Load()))
+		count, byteCount := 1, len(due[0].data)
+		for ; count < len(due) && byteCount+len(due[count].data) <= min(entryNode.bodyLimit.getBytes(), int(2*limit)); count++ {
+			byteCount += len(due[count].data)
+		}
+		d.startAttempt(entryNode, due[:count], window.startUpload(byteCount))
+		due = due[count:]
 	}
 }
 
-// sendBatches starts an attempt, which releases the admission slot that the caller has taken.
-// If another delivery has just filled the uplink, the batches stay due.
-func (d *delivery) sendBatches(due []*outgoingBatch) {
-	var byteCount int64
-	for _, batch := range due {
-		byteCount += int64(len(batch.data))
-	}
-	if !d.pool.uplink.tryReserveBytes(byteCount) {
-		<-d.admissionSlots
-		return
-	}
-	now, verifiedHeight := time.Now(), d.chain.getHeight()
-	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
+func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *upload) {
+	if d.counters.submissions.Add(1); due[0].failureCount > 0 {
 		d.counters.resends.Add(1)
-	} else {
-		d.resendBudget.recordSubmission(len(due))
 	}
-	entryNode := d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.activeRowCount.Load()))
 	d.recordLatestNode(entryNode)
 	answerDelay := (d.pool.getHedgeDelay() + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
 	a := &attempt{
-		node: entryNode, batches: due, cancel: cancel, sendTime: now, startTime: now, reservedBytes: byteCount,
-		answerDelay: min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)),
+		node: entryNode, batches: due, cancel: cancel, sendTime: time.Now(), upload: upload,
+		answerDelay: min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)) + upload.allowance,
 	}
-	if verifiedHeight > 0 {
+	if verifiedHeight := d.chain.getHeight(); verifiedHeight > 0 {
 		a.overdueHeight = verifiedHeight + overdueBlockCount<<getSlowdown(d.overdueCount)
 	}
 	for _, batch := range due {
@@ -147,11 +122,6 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	}
 	d.attempts = append(d.attempts, a)
 	go d.runAttempt(ctx, a, d.events)
-}
-
-func (d *delivery) releaseBytes(a *attempt) {
-	d.pool.uplink.submissionBytes.Add(-a.reservedBytes)
-	a.reservedBytes = 0
 }
 
 // getSlowdown returns how often a wait is doubled. The first resend is not slowed down: two nodes of one machine fail together.
@@ -185,22 +155,10 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		}
 	}
 	if !a.hasAnswered {
-		d.recordFirstAnswer(a)
+		a.hasAnswered = true
+		a.upload.recordAnswer(a.node.getRoundTrip())
+		d.pool.recordResponseTime(a.node, time.Since(a.sendTime))
 	}
-}
-
-// recordFirstAnswer follows the handling of the answer's results: the node has admitted the batches that it did not refuse.
-func (d *delivery) recordFirstAnswer(a *attempt) {
-	a.hasAnswered = true
-	d.releaseBytes(a)
-	d.pool.recordResponseTime(a.node, time.Since(a.sendTime))
-	admittedRowCount := 0
-	for _, batch := range a.batches {
-		if batch.attempt == a && !d.wasLate {
-			admittedRowCount += batch.rowCount
-		}
-	}
-	d.window.recordAdmission(admittedRowCount)
 }
 
 // handleFailure schedules a retry of batch after attempt a got err for it.
@@ -213,12 +171,15 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		batch.refusal, batch.refusingNodes = err, appendNodeOnce(batch.refusingNodes, a.node)
 		batch.refusalCount++
 		a.node.avoidAsEntry()
+		releaseWork(batch.entries...) // The retries last for a reference window, and cost the chain nothing.
 	}
 	switch code := getErrorCode(err); {
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
 		d.handOverToIndex(batch)
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.recordEarlyExpiry(a.node, batch):
-		d.replaceBatch(batch)
+		d.replaceBatch(batch, batch.lastHeight-types.Height(d.genesis.Parameters.ReferenceWindow)+1)
+	case errors.Is(err, errBodyTooLarge) && len(batch.entries) > 1 && len(batch.data) > a.node.bodyLimit.getBytes():
+		d.replaceBatch(batch, 0)
 	default:
 		delay := time.Duration(0)
 		if batch.failureCount > 0 {
@@ -255,16 +216,15 @@ func (d *delivery) recordEarlyExpiry(n *node, batch *outgoingBatch) bool {
 	return !batch.entries[0].isCosigned() && d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.expiringNodes)
 }
 
-// replaceBatch checks and signs the entries of batch again, with a higher checked height. If the refusal was false and
+// replaceBatch checks and signs the entries of batch again, with a checked height of at least minHeight. If the refusal was false and
 // both batches are included, the rows of the second are duplicates.
-func (d *delivery) replaceBatch(batch *outgoingBatch) {
+func (d *delivery) replaceBatch(batch *outgoingBatch, minHeight types.Height) {
 	d.markDone(batch)
-	minHeight := batch.lastHeight - types.Height(d.genesis.Parameters.ReferenceWindow) + 1
 	for _, e := range batch.entries {
-		e.isReplaceable = true
+		e.isReplaceable, e.replacedRows = true, append(e.replacedRows, e.signedRows)
 	}
 	d.steps.Go(func() {
-		if err := d.fetchLatestCommit(d.ctx, minHeight); err != nil {
+		if err := d.verifyHeight(d.ctx, minHeight); err != nil {
 			d.failEntries(StatusUnknown, err, batch.entries...)
 		} else {
 			d.checkEntries(batch.entries)
@@ -273,7 +233,6 @@ func (d *delivery) replaceBatch(batch *outgoingBatch) {
 }
 
 func (d *delivery) markDone(batch *outgoingBatch) {
-	d.setWindowOccupancy(batch.entries, false)
 	batch.isDone = true
 	d.pendingCount--
 }
@@ -298,7 +257,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		return
 	}
 	d.markDone(batch)
-	d.recordReceipts(a)
+	d.stalls.recordReceipts(a, &batch.getQueue().commits)
 	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	first := d.newResult(outcomes, 0)
 	if !batch.entries[0].needsProtocol(0, &first) {
@@ -320,7 +279,8 @@ func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, c
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
 			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(j.genesis.Parameters.ReferenceWindow))
-			e.mayHaveExecuted, rechecks = false, append(rechecks, e)
+			e.mayHaveExecuted, e.delayCause, rechecks = false, errTooManyLookalikes, append(rechecks, e)
+			releaseWork(e)
 		} else {
 			results := e.newResults()
 			for index := range results {
@@ -335,89 +295,33 @@ func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, c
 }
 
 func (d *delivery) abandonStalledAttempts() {
-	now := time.Now()
+	verifiedHeight := d.chain.getHeight()
 	for _, a := range d.attempts {
-		if d.isUploading(a, now) {
-			a.startTime, a.overdueHeight, a.omissionTime = now, 0, time.Time{}
+		if a.overdueHeight == 0 && verifiedHeight > 0 {
+			a.overdueHeight = verifiedHeight + overdueBlockCount
+		}
+		if a.isAbandoned() {
 			continue
 		}
-		isDue, isLate := now.Sub(a.startTime) > a.answerDelay, now.Sub(a.startTime) > d.getReceiptTimeout()
-		d.recordOmission(a, now, isLate)
-		isOverdue := !a.omissionTime.IsZero() && now.Sub(a.omissionTime) >= d.pool.getMaxLag(a.node) && isDue
-		if !d.wasLate && (isOverdue || isLate) {
-			d.wasLate = true
-			d.updateWindow()
-		}
-		isSilent := !a.hasAnswered && isDue
-		// Leaving a node that is down helps only if another one is up.
-		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && slices.ContainsFunc(d.pool.nodes, (*node).isHealthy)
-		if !a.isAbandoned && (isOverdue || isSilent || isDown) && d.mayResend(a, now) {
-			if d.abandonAttempt(a, isSilent); isOverdue {
-				d.overdueCount++
-			}
+		if a.stall = d.stalls.findStall(a, d.stallCount == 0, a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight); a.isAbandoned() {
+			d.abandonAttempt(a)
 		}
 	}
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {
-		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
+		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, (*attempt).isAbandoned)])
 	}
 }
 
-// isUploading reports whether a waits for the full uplink. The time allowed for that doubles with each stall, so
-// that a faulty node cannot hold the batches, and the next attempt has more time.
-func (d *delivery) isUploading(a *attempt, now time.Time) bool {
-	return !a.hasAnswered && d.pool.uplink.isDelaying(a.node) && now.Sub(a.sendTime) < maxUploadTime<<getSlowdown(d.stallCount+1)
-}
-
-// recordOmission sets a.omissionTime once blocks should have had the batches. Heights count only if isLate: alone
-// they mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
-func (d *delivery) recordOmission(a *attempt, now time.Time, isLate bool) {
-	verifiedHeight := d.chain.getHeight()
-	if a.overdueHeight == 0 && verifiedHeight > 0 {
-		a.overdueHeight = verifiedHeight + overdueBlockCount
-	}
-	if a.omissionTime.IsZero() && ((isLate && a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight) || d.isOvertaken(a)) {
-		a.omissionTime = now
-	}
-}
-
-func (d *delivery) recordReceipts(a *attempt) {
-	a.hasReceipts = true
-	if latest := d.pool.latestIncludedStart.Load(); latest == nil || a.startTime.After(*latest) {
-		d.pool.latestIncludedStart.Store(new(a.startTime))
-	}
-	if time.Since(a.startTime) > d.getReceiptTimeout() {
-		d.pool.lateReceiptTime.Store(new(time.Now()))
-	}
-}
-
-// isOvertaken reports whether the first attempt of a delivery has no receipt, while one that started clearly later has.
-// That shows a node that withholds or cannot forward batches after one block. A chain with a backlog reorders batches anyway.
-func (d *delivery) isOvertaken(a *attempt) bool {
-	if late := d.pool.lateReceiptTime.Load(); late != nil && time.Since(*late) < backlogMemory {
-		return false
-	}
-	latest := d.pool.latestIncludedStart.Load()
-	return d.stallCount == 0 && !a.hasReceipts && latest != nil && latest.Sub(a.startTime) > d.pool.getMaxLag(a.node)
-}
-
-// getReceiptTimeout allows a batch to miss one block. An overloaded chain makes few, large blocks, so heights show a backlog too late.
-func (c *Client) getReceiptTimeout() time.Duration {
-	return 2*c.genesis.Parameters.GetBlockInterval() + targetAdmissionTime + receiptRoundTripCount*time.Duration(c.pool.networkDelay.Load())
-}
-
-// mayResend charges the resend of a stalled attempt to the budget, unless the stall is too long for a false alarm.
-func (d *delivery) mayResend(a *attempt, now time.Time) bool {
-	return a.node.isStopped.Load() || now.Sub(a.startTime) >= maxBudgetDelay || d.resendBudget.takeResend(len(a.batches))
-}
-
-func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
-	if isSilent {
+func (d *delivery) abandonAttempt(a *attempt) {
+	switch a.stall {
+	case silenceStall:
 		a.node.markDown(0)
-	} else if a.node.isHealthy() {
+	case omissionStall:
 		a.node.avoidAsEntry()
+		d.overdueCount++
+	default:
 	}
-	a.isAbandoned = true
-	d.releaseBytes(a)
+	a.upload.releaseBytes()
 	d.recordLatestNode(a.node)
 	d.stallCount++
 	for _, batch := range a.batches {
@@ -426,12 +330,11 @@ func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
 			batch.failureCount++
 		}
 	}
-	d.updateWindow()
 }
 
 func (d *delivery) countAbandonedAttempts() (count int) {
 	for _, a := range d.attempts {
-		if a.isAbandoned {
+		if a.isAbandoned() {
 			count++
 		}
 	}
@@ -440,7 +343,7 @@ func (d *delivery) countAbandonedAttempts() (count int) {
 
 func (d *delivery) closeAttempt(a *attempt) {
 	a.cancel()
-	d.releaseBytes(a)
+	a.upload.releaseBytes()
 	d.attempts = slices.DeleteFunc(d.attempts, func(other *attempt) bool { return other == a })
 }
 

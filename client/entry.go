@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -25,8 +26,6 @@ type row struct {
 	isUndecided bool
 	// isReferenceOriginal is Transfer.IsReferenceOriginal.
 	isReferenceOriginal bool
-	// checkCursor is that of the latest reference check that had this row first.
-	checkCursor checkCursor
 }
 
 // entry is the unit that gets its results together: one transfer, one group or one action. One
@@ -36,11 +35,13 @@ type entry struct {
 	// joint is nil for a transfer, which shares its batch with others.
 	joint *jointBatch
 	done  func([]Result)
+	queue *firmQueue
+	// deadline is the end of Options.Timeout, and work what the entry holds of its commit window.
+	deadline time.Time
+	work     int64
 
 	// isNew skips the reference check before the first sending of a draft, whose firms checked before they signed.
 	isNew bool
-	// occupiesWindow says that the rows are checked and count in the admission window.
-	occupiesWindow bool
 	// requiredHeight is 0 before the first signing. Afterwards the index must cover it before an
 	// unused reference proves that the signed batch had no effect and can have none.
 	requiredHeight types.Height
@@ -53,13 +54,15 @@ type entry struct {
 	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
 	signingHeight types.Height
-	// saltSeed is that of the latest batch, in which the rows start at index firstRow. It is nil before the first signing.
-	saltSeed *types.RowSaltSeed
-	firstRow int
+	// signedRows locates the rows in the latest batch, and replacedRows in earlier ones that may still execute.
+	signedRows   signedRows
+	replacedRows []signedRows
 	// The salts of outcomes above protocol2Height are known to derive from their batch, as in types.Protocol3.
 	protocol2Height types.Height
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
+	// delayCause, if set, says why the entry waits for a later reference check.
+	delayCause error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
 	pendingCheckCount int
 	coveredHeight     types.Height
@@ -68,6 +71,12 @@ type entry struct {
 	// singleRow and singleResult save two allocations for each transfer.
 	singleRow    [1]row
 	singleResult [1]Result
+}
+
+// signedRows says that an entry starts at index firstRow of the batch with saltSeed, which is nil before the first signing.
+type signedRows struct {
+	saltSeed *types.RowSaltSeed
+	firstRow int
 }
 
 // jointBatch is the batch of a group or an action.
@@ -194,7 +203,10 @@ func (e *entry) isRepeat(index int, result *Result) bool {
 }
 
 func (e *entry) hasOwnSalt(index int, result *Result) bool {
-	return e.saltSeed != nil && e.saltSeed.GetSalt(e.firstRow+index) == result.GetOutcome().Salt
+	hasSalt := func(rows signedRows) bool {
+		return rows.saltSeed != nil && rows.saltSeed.GetSalt(rows.firstRow+index) == result.GetOutcome().Salt
+	}
+	return hasSalt(e.signedRows) || slices.ContainsFunc(e.replacedRows, hasSalt)
 }
 
 func (e *entry) hasUsedReference() bool {
@@ -223,12 +235,19 @@ func (e *entry) isCosigned() bool { return e.joint != nil && e.joint.signed != n
 
 func (e *entry) lacksOwnSignature() bool { return e.isCosigned() && !e.joint.hasOwnSignature }
 
-// getEntryQuorum returns the quorum of the first firm of e whose key the client holds.
-func (c *Client) getEntryQuorum(e *entry) firmQuorum {
+// findFirm returns the first firm of e whose key the client holds, or nil.
+func (e *entry) findFirm() *firm {
 	for index := range e.rows {
 		if f := e.rows[index].firm; f != nil {
-			return c.getQuorum(f.Firm)
+			return f
 		}
+	}
+	return nil
+}
+
+func (c *Client) getEntryQuorum(e *entry) firmQuorum {
+	if f := e.findFirm(); f != nil {
+		return c.getQuorum(f.Firm)
 	}
 	return c.getQuorum("")
 }
@@ -248,43 +267,26 @@ func countRows(entries []*entry) (rowCount int) {
 	return rowCount
 }
 
-// setWindowOccupancy adds the rows of entries to the admission window, or releases them. It is idempotent.
-func (c *Client) setWindowOccupancy(entries []*entry, occupiesWindow bool) {
-	rowCount := 0
-	for _, e := range entries {
-		if e.occupiesWindow != occupiesWindow {
-			e.occupiesWindow, rowCount = occupiesWindow, rowCount+len(e.rows)
-		}
-	}
-	if !occupiesWindow {
-		rowCount = -rowCount
-	}
-	c.window.addRows(rowCount)
-}
-
-// addToPendingRowCounts adds delta to the count of each row's firm.
-func (e *entry) addToPendingRowCounts(delta int64) {
-	for index := range e.rows {
-		if f := e.rows[index].firm; f != nil {
-			f.pendingRowCount.Add(delta)
-		}
-	}
-}
+// countReferences includes those of a group that the entry posts.
+func (e *entry) countReferences() int { return len(e.rows) + len(e.rows[0].postedTransfers) }
 
 // finishEntry reports the results and frees the entry's capacity.
 func (c *Client) finishEntry(e *entry, results []Result) {
-	e.addToPendingRowCounts(-1)
+	releaseWork(e)
 	e.done(results)
-	c.capacity.Release(int64(len(e.rows)))
+	c.releaseCapacity(int64(len(e.rows)))
 }
 
 // failEntries ends entries with a status that has no position.
 func (c *Client) failEntries(status string, cause error, entries ...*entry) {
-	c.setWindowOccupancy(entries, false)
+	unsentCause := fmt.Errorf("%w: %w", ErrNotSent, cause)
 	for _, e := range entries {
 		results := e.newResults()
 		for index := range results {
-			results[index] = Result{Status: status, Err: cause}
+			// Another firm can submit a draft.
+			if results[index] = (Result{Status: status, Err: cause}); status == StatusUnknown && e.requiredHeight == 0 && !e.isCosigned() {
+				results[index].Err = unsentCause
+			}
 		}
 		c.finishEntry(e, results)
 	}

@@ -28,10 +28,8 @@ func (c *Client) SetEarlierReferences(name string, file referencefile.File) {
 	c.firms[name].earlierReferences = file
 }
 
-// GetPendingRowCount returns the number of rows of the firm with name that have no result.
-func (c *Client) GetPendingRowCount(name string) int {
-	return int(c.firms[name].pendingRowCount.Load())
-}
+// GetPendingRowCount returns the number of rows that have no result.
+func (c *Client) GetPendingRowCount() int { return int(c.pendingRowCount.Load()) }
 
 // SetHTTPClient makes the node at index use httpClient. Call it before the first request.
 func (c *Client) SetHTTPClient(index int, httpClient *http.Client) {
@@ -45,3 +43,6 @@ func (c *Client) SetHTTPClient(index int, httpClient *http.Client) {
 func (c *Client) FindProtocol3Stop(firmName string, height types.Height) types.Height {
 	return (&job{Client: c}).findProtocol3Stop(c.lifetime, c.firms[firmName], height)
 }
+
+// EndLinger is Flush without the wait.
+func (c *Client) EndLinger() { c.dispatcher.endLinger() }

@@ -79,10 +79,15 @@ func (r request[T]) retryPasses(ctx context.Context, runPass func() (T, error)) 
 
 // joinCause returns why ctx ended, with the last failure before that.
 func joinCause(ctx context.Context, lastErr error) error {
-	if lastErr == nil || errors.Is(lastErr, context.Cause(ctx)) {
-		return context.Cause(ctx)
+	return addLastError(context.Cause(ctx), lastErr)
+}
+
+// addLastError adds the text of lastErr, which may be nil, to cause.
+func addLastError(cause, lastErr error) error {
+	if lastErr == nil || errors.Is(lastErr, cause) {
+		return cause
 	}
-	return fmt.Errorf("%w; last error: %s", context.Cause(ctx), lastErr.Error())
+	return fmt.Errorf("%w; last error: %s", cause, lastErr.Error())
 }
 
 // runPass returns the first successful answer of one pass over the candidates.
@@ -126,7 +131,7 @@ const (
 // askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
 // says so. Silence for the hedge delay and the transit time doubles the number of nodes that are asked. While a silent node keeps the
 // pass open, those with a transient error are asked again every maxBackoff. A response
-// that is still arriving is no silence, nor is a request that waits for a full uplink. It fails only if the pass times out.
+// that is still arriving is no silence. It fails only if the pass times out.
 func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
 	ctx, cancel := context.WithTimeout(ctx, maxDownloadTime+r.workTime)
 	defer cancel()
@@ -136,7 +141,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	startTimes := map[*node]time.Time{}
 	var hedgeDelay time.Duration
 	listExpectedNodes := func() []*node {
-		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return startTimes[n].Before(hedges.hedgeTime) && !pool.uplink.isDelaying(n) })
+		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return startTimes[n].Before(hedges.hedgeTime) })
 	}
 	askNodes := func(minCount int) {
 		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(listExpectedNodes())); minCount, candidates = minCount-1, candidates[1:] {
@@ -164,11 +169,11 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
-			if minCount, isDue := hedges.planHedge(slices.Collect(maps.Keys(startTimes)), hedgeDelay, len(candidates) > 0); isDue {
+			if minCount, isDue := hedges.planHedge(hedgeDelay); isDue {
 				askNodes(minCount)
 			}
 		case <-timeout.C:
-			if !pool.isDelayedByLink(slices.Collect(maps.Keys(startTimes))) {
+			if !pool.downloads.isDownloading() {
 				return context.DeadlineExceeded
 			}
 			timeout.Reset(downloadMemory)
@@ -233,13 +238,9 @@ type hedgePolicy struct {
 }
 
 // planHedge follows each hedgeDelay. If isDue, the pass asks minCount further nodes, or as many as replace the overdue ones.
-func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, hasCandidates bool) (minCount int, isDue bool) {
-	if h.hedgeCount > 0 || !hasCandidates {
-		h.pool.uplink.recordFailedHedge(pendingNodes)
-	}
-	isDownloading, isDelayed := h.pool.downloads.isDownloading(), h.pool.isDelayedByLink(pendingNodes)
+func (h *hedgePolicy) planHedge(hedgeDelay time.Duration) (minCount int, isDue bool) {
 	// The hedgeDelay of a comparison is too short to show silence.
-	isDownloading = isDownloading || (h.isComparison && time.Since(h.startTime) < downloadMemory)
+	isDownloading := h.pool.downloads.isDownloading() || (h.isComparison && time.Since(h.startTime) < downloadMemory)
 	switch {
 	case isDownloading && h.hasComparisonFailed():
 		return 0, false
@@ -249,14 +250,11 @@ func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, 
 	case h.isComparison && !h.hasCompared:
 		h.hasCompared = true
 		return 1 + h.extraCopyCount, true
-	case isDelayed && time.Since(h.startTime) >= downloadHedgeDelay<<h.downloadHedgeCount:
+	case isDownloading && time.Since(h.startTime) >= downloadHedgeDelay<<h.downloadHedgeCount:
 		h.downloadHedgeCount++
 		return 1, true
 	case isDownloading:
 		return 0, false
-	case isDelayed:
-		h.hedgeTime = time.Now().Add(-hedgeDelay / 2)
-		return 0, true
 	case h.isCostly:
 		return 1, true
 	}
@@ -269,11 +267,6 @@ func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, 
 func (h *hedgePolicy) hasComparisonFailed() bool {
 	elapsed := time.Since(h.startTime)
 	return h.isComparison && elapsed > h.expectedDuration && elapsed < downloadHedgeDelay
-}
-
-// isDelayedByLink reports whether the client's link, in either direction, explains the silence of one of pendingNodes.
-func (p *nodePool) isDelayedByLink(pendingNodes []*node) bool {
-	return p.downloads.isDownloading() || slices.ContainsFunc(pendingNodes, p.uplink.isDelaying)
 }
 
 func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[T]) {

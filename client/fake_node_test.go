@@ -42,6 +42,10 @@ type nodeFaults struct {
 	refusedReference string
 	// minCheckedHeight, if set, limits refusal to the batches with a lower checked height.
 	minCheckedHeight types.Height
+	// windowWork, if set, is the window of every firm.
+	windowWork uint64
+	// maxBodyBytes, if set, is the limit of a proxy before the node.
+	maxBodyBytes int64
 	// firstIndexedHeight, if set, leaves a gap at the start of the index.
 	firstIndexedHeight uint64
 	// convictedFirms is in the node's status.
@@ -75,6 +79,13 @@ type nodeFaults struct {
 	branch *proofchain.Chain
 }
 
+func (f *nodeFaults) listWindows() (windows []*zuvarov1.FirmWindow) {
+	for firm := uint32(0); firm < proofchain.FirmCount && f.windowWork > 0; firm++ {
+		windows = append(windows, &zuvarov1.FirmWindow{FirmId: firm, LimitWork: f.windowWork})
+	}
+	return windows
+}
+
 // fakeNode serves the API of a fakeChain over unencrypted HTTP/2.
 type fakeNode struct {
 	zuvarov1connect.UnimplementedLedgerServiceHandler
@@ -102,6 +113,10 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 			time.Sleep(fakeBlockInterval)
 		}
 		time.Sleep(n.faults.Load().roundTrip)
+		if limit := n.faults.Load().maxBodyBytes; limit > 0 && request.ContentLength > limit {
+			writer.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
 		if duration := n.faults.Load().receiptTransferTime; duration > 0 && request.URL.Path == zuvarov1connect.LedgerServiceGetReceiptsProcedure {
 			writer = slowWriter{ResponseWriter: writer, duration: duration}
 		}
@@ -194,6 +209,7 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			n.update(func() { n.pool = append(n.pool, batch) })
 		}
 	}
+	response.Windows = faults.listWindows()
 	err := stream.Send(response)
 	for ; err == nil && len(pending) > 0 && ctx.Err() == nil; time.Sleep(fakeBlockInterval / 4) {
 		if faults := n.faults.Load(); !faults.isPaused && !faults.hidesReceipts {

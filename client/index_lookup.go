@@ -51,22 +51,19 @@ func (f *firm) getIndexNodes() []*node {
 func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 	verifiedHeight := c.chain.getHeight()
 	minHeight = max(minHeight, verifiedHeight-min(verifiedHeight, c.getHeightSlack()))
-	message := &zuvarov1.CheckReferencesRequest{
-		Firm: f.Firm, References: make([]string, len(transfers)), Terms: make([]uint64, len(transfers)), MinHeight: uint64(minHeight),
-	}
-	for index := range transfers {
-		message.References[index], message.Terms[index] = transfers[index].Reference, transfers[index].GetTerms()
-	}
+	upload := f.queue.uploads.startUpload(getLookupBytes(transfers))
+	defer upload.releaseBytes()
 	lookup := request[*indexAnswer]{
-		getCandidates: f.getIndexNodes, workTime: time.Duration(len(transfers)) * referenceLookupTime,
+		getCandidates: f.getIndexNodes, workTime: max(time.Duration(len(transfers))*referenceLookupTime, upload.allowance),
 		send: func(ctx context.Context, n *node) (*indexAnswer, error) {
-			answer, err := c.askIndex(ctx, n, f, message)
+			answer, err := c.askIndexInParts(ctx, n, f, transfers, minHeight)
 			if err != nil {
 				if refusal := n.convertError(err); isPermanent(refusal) {
 					f.checks.recordRefusal(ctx, c.getQuorum(f.Firm).newError(refusal))
 				}
 				return nil, err
 			}
+			upload.recordAnswer(n.getRoundTrip())
 			// On another branch, a reference that an earlier run paid is unused.
 			_, err = c.chain.compareSavedBlocks(ctx, n, answer.coveredHeight)
 			return answer, err
@@ -163,7 +160,41 @@ func isFirstUse(outcome *types.Outcome, transfer *types.Transfer) bool {
 		(outcome.Kind == types.TransferOutcome && (outcome.GroupSize == 0 || (outcome.Status == types.StatusSettled && outcome.Transfer == *transfer)))
 }
 
-func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvarov1.CheckReferencesRequest) (*indexAnswer, error) {
+// getLookupBytes returns about the size of a CheckReferencesRequest.
+func getLookupBytes(transfers []types.Transfer) (byteCount int) {
+	const termsAndFramingBytes = 10
+	for index := range transfers {
+		byteCount += len(transfers[index].Reference) + termsAndFramingBytes
+	}
+	return byteCount
+}
+
+// askIndexInParts is askIndex in as many requests as the body limit of n requires.
+func (c *Client) askIndexInParts(ctx context.Context, n *node, f *firm, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
+	if getLookupBytes(transfers) <= n.bodyLimit.getBytes() {
+		if answer, err := c.askIndex(ctx, n, f, transfers, minHeight); !errors.Is(err, errBodyTooLarge) || len(transfers) == 1 {
+			return answer, err
+		}
+	}
+	merged := &indexAnswer{coveredHeight: noHeightLimit}
+	for half := range slices.Chunk(transfers, (len(transfers)+1)/2) {
+		answer, err := c.askIndexInParts(ctx, n, f, half, minHeight)
+		if err != nil {
+			return nil, err
+		}
+		merged.firstUses, merged.coveredHeight = append(merged.firstUses, answer.firstUses...), min(merged.coveredHeight, answer.coveredHeight)
+		merged.isProtocol3 = answer.isProtocol3
+	}
+	return merged, nil
+}
+
+func (c *Client) askIndex(ctx context.Context, n *node, f *firm, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
+	message := &zuvarov1.CheckReferencesRequest{
+		Firm: f.Firm, References: make([]string, len(transfers)), Terms: make([]uint64, len(transfers)), MinHeight: uint64(minHeight),
+	}
+	for index := range transfers {
+		message.References[index], message.Terms[index] = transfers[index].Reference, transfers[index].GetTerms()
+	}
 	c.counters.referenceChecks.Add(1)
 	call := connect.NewRequest(message)
 	if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {

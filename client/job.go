@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -17,8 +16,8 @@ import (
 const (
 	// noHeightLimit is the covered height of an entry that needed no reference check.
 	noHeightLimit types.Height = math.MaxUint64
-	// maxCheckWindowTime bounds how long unchecked rows occupy the admission window, so that a firm without an index does not block the others.
-	maxCheckWindowTime = time.Second
+	// maxCheckReferences bounds a firmCheck, the smallest lookup that a retry can fall back to.
+	maxCheckReferences = 1024
 )
 
 // job takes the entries of one linger period to their results: check, sign, deliver, and check
@@ -29,81 +28,25 @@ type job struct {
 	ctx       context.Context
 	startTime time.Time
 	steps     sync.WaitGroup
-
-	mutex sync.Mutex
-	// uncheckedRowCount rows occupy the admission window until their first check ends.
-	uncheckedRowCount int
 }
 
+// runJob returns once each of entries, which ascend by deadline, has its results.
 func (c *Client) runJob(entries []*entry) {
-	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
+	ctx, cancel := context.WithDeadlineCause(c.lifetime, entries[len(entries)-1].deadline, ErrTimeout)
 	defer cancel()
-	if c.window.tryAcquireRows(countRows(entries)) {
-		c.settleEntries(ctx, entries)
-		return
-	}
-	var group sync.WaitGroup
-	defer group.Wait()
-	exempt, backlog := c.splitBacklog(entries)
-	c.window.addRows(countRows(exempt))
-	group.Go(func() { c.settleEntries(ctx, exempt) })
-	if len(backlog) == 0 {
-		return
-	}
-	if err := c.window.acquireRows(ctx, countRows(backlog)); err != nil {
-		c.failEntries(StatusUnknown, fmt.Errorf("wait until entry nodes admit earlier rows: %w", err), backlog...)
-		return
-	}
-	c.settleEntries(ctx, backlog)
-}
-
-// splitBacklog exempts from the wait for a full window the firms with the fewest pending rows, as many as have at most
-// the window's idleRowCount together. So the backlog of one firm does not starve the others.
-func (c *Client) splitBacklog(entries []*entry) (exempt, backlog []*entry) {
-	rowCounts := make(map[*firm]int64, len(c.firms))
-	for _, f := range c.firms {
-		rowCounts[f] = f.pendingRowCount.Load()
-	}
-	hasBacklog, totalRowCount := map[*firm]bool{}, int64(0)
-	for _, f := range slices.SortedFunc(maps.Keys(rowCounts), func(left, right *firm) int { return cmp.Compare(rowCounts[left], rowCounts[right]) }) {
-		totalRowCount += rowCounts[f]
-		hasBacklog[f] = totalRowCount > int64(c.window.idleRowCount)
-	}
-	for _, e := range entries {
-		if slices.ContainsFunc(e.rows, func(r row) bool { return hasBacklog[r.firm] }) {
-			backlog = append(backlog, e)
-		} else {
-			exempt = append(exempt, e)
-		}
-	}
-	return exempt, backlog
-}
-
-// settleEntries returns once each of entries has its results. The caller has added their rows to the admission window.
-func (c *Client) settleEntries(ctx context.Context, entries []*entry) {
-	j := &job{Client: c, ctx: ctx, startTime: time.Now(), uncheckedRowCount: countRows(entries)}
-	releaseAllRows := func() { j.releaseUncheckedRows(math.MaxInt) }
-	timer := time.AfterFunc(maxCheckWindowTime, releaseAllRows)
+	j := &job{Client: c, ctx: ctx, startTime: time.Now()}
 	for _, e := range entries {
 		e.recordEarlierUses()
 	}
 	j.checkEntries(entries)
-	timer.Stop()
-	releaseAllRows()
 	j.steps.Wait()
-}
-
-func (j *job) releaseUncheckedRows(maxRowCount int) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	rowCount := min(maxRowCount, j.uncheckedRowCount)
-	j.uncheckedRowCount -= rowCount
-	j.window.addRows(-rowCount)
 }
 
 // firmCheck is the reference check of one firm's rows.
 type firmCheck struct {
-	rows []*row
+	firm           *firm
+	referenceCount int
+	rows           []*row
 	// entries holds each entry with such a row once.
 	entries       []*entry
 	minHeight     types.Height
@@ -112,8 +55,8 @@ type firmCheck struct {
 }
 
 // planChecks groups the rows by firm. It also returns the entries that need no check.
-func (j *job) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unchecked []*entry) {
-	checks = map[*firm]*firmCheck{}
+func (j *job) planChecks(entries []*entry) (checks []*firmCheck, unchecked []*entry) {
+	openChecks := map[*firm]*firmCheck{}
 	verifiedHeight := j.chain.getHeight()
 	for _, e := range entries {
 		e.pendingCheckCount, e.coveredHeight = 0, noHeightLimit
@@ -122,11 +65,12 @@ func (j *job) planChecks(entries []*entry) (checks map[*firm]*firmCheck, uncheck
 			if e.isNew || row.firm == nil {
 				continue
 			}
-			check := checks[row.firm]
-			if check == nil {
-				check = new(firmCheck)
-				checks[row.firm] = check
+			check := openChecks[row.firm]
+			if check == nil || (check.referenceCount >= maxCheckReferences && check.entries[len(check.entries)-1] != e) {
+				check = &firmCheck{firm: row.firm}
+				openChecks[row.firm], checks = check, append(checks, check)
 			}
+			check.referenceCount += 1 + len(row.postedTransfers)
 			check.rows, check.minHeight = append(check.rows, row), max(check.minHeight, min(max(e.requiredHeight, e.currentHeight), verifiedHeight))
 			if len(check.entries) == 0 || check.entries[len(check.entries)-1] != e {
 				check.entries = append(check.entries, e)
@@ -145,9 +89,9 @@ func (j *job) planChecks(entries []*entry) (checks map[*firm]*firmCheck, uncheck
 func (j *job) checkEntries(entries []*entry) {
 	checks, checked := j.planChecks(entries)
 	answers := make(chan *firmCheck, len(checks))
-	for f, check := range checks {
+	for _, check := range checks {
 		go func() {
-			check.coveredHeight, check.err = j.checkReferences(j.ctx, f, check.rows, check.minHeight)
+			check.coveredHeight, check.err = j.checkReferences(j.ctx, check.firm, check.rows, check.minHeight)
 			answers <- check
 		}()
 	}
@@ -185,7 +129,6 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 // routeEntries decides what follows from each entry's reference check. It refuses an entry only once the index
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
-	defer j.releaseUncheckedRows(countRows(entries))
 	var used, undecided, unconfirmed []*entry
 	unused := entries[:0]
 	for _, e := range entries {
@@ -217,7 +160,7 @@ func (j *job) routeEntries(entries []*entry) {
 		}
 	}
 	if len(used) > 0 {
-		j.window.recordAdmission(countRows(used)) // A repeated file needs a wide window too.
+		releaseWork(used...) // The receipt queue bounds their requests, and extends their timeout.
 		j.steps.Go(func() { j.resolveUsedReferences(used) })
 	}
 	if len(unconfirmed) > 0 {
@@ -225,7 +168,6 @@ func (j *job) routeEntries(entries []*entry) {
 	}
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
-		j.setWindowOccupancy(unused, true)
 		j.signAndDeliver(unused)
 	}
 }
@@ -260,7 +202,7 @@ func (j *job) checkLater(entries []*entry, delay time.Duration) {
 			return
 		}
 		for _, e := range entries {
-			j.failEntries(StatusUnknown, joinCause(j.ctx, e.refusal), e)
+			j.failEntries(StatusUnknown, joinCause(j.ctx, cmp.Or(e.refusal, e.delayCause)), e)
 		}
 	})
 }

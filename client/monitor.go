@@ -23,7 +23,7 @@ const (
 
 // probe is the monitor's record of one node.
 type probe struct {
-	// startTime is zero while no probe is in flight.
+	// startTime is zero while no probe is in flight. It is delayed by the allowance of the uploads before the probe.
 	startTime time.Time
 	// claimedHeight is the unproven height of the previous answer.
 	claimedHeight types.Height
@@ -52,14 +52,13 @@ func (c *Client) monitorNodes() {
 		case answer := <-answers:
 			*probes[answer.node] = probe{claimedHeight: answer.height, count: probes[answer.node].count + 1}
 		case <-crossCheckTicker.C:
-			if c.activeJobCount.Load() > 0 {
+			if c.pendingRowCount.Load() > 0 {
 				crossCheckCount++
 				witness := c.pool.nodes[len(c.pool.nodes)-1-crossCheckCount%len(c.pool.nodes)]
 				c.tasks.Go(func() { _ = c.compareLatestBlock(c.lifetime, witness) }) // A fork stops the client; other errors prove nothing.
 			}
 		case <-probeTicker.C:
-			if tickCount++; c.activeJobCount.Load() > 0 {
-				c.pool.uplink.sampleSockets(c.pool.nodes, sampleSocket)
+			if tickCount++; c.pendingRowCount.Load() > 0 {
 				c.startProbes(probes, answers, tickCount)
 			}
 		}
@@ -67,42 +66,38 @@ func (c *Client) monitorNodes() {
 }
 
 // startProbes probes the entry nodes, their standbys, and the nodes with batches or with few probes. Every slowProbeFactor-th
-// tick adds those that are down, and one more in turn, whose distance may have changed. On a full uplink, only that tick sends probes.
+// tick adds those that are down, and one more in turn, whose distance may have changed. Behind slow uploads, only that tick sends probes.
 func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
 	c.pool.updateNetworkDelay()
 	selected, _ := rankEntryNodes(c.pool.getEntryCandidates())
-	selected = selected[:min(len(selected), getEntryNodeCount(c.activeRowCount.Load())+standbyNodeCount)]
+	selected = selected[:min(len(selected), getEntryNodeCount(c.pendingRowCount.Load())+standbyNodeCount)]
 	includesDownNodes := len(selected) < 2 || tickCount%slowProbeFactor == 0
 	if tickCount%slowProbeFactor == 0 {
 		selected = append(selected, c.pool.nodes[tickCount/slowProbeFactor%len(c.pool.nodes)])
 	}
+	uploadDelay := max(time.Until(c.pool.uploadDeadline.getTime()), 0)
 	for n, probe := range probes {
 		switch {
-		case !probe.startTime.IsZero() && c.pool.uplink.isDelaying(n):
-			probe.startTime = time.Now()
 		case !probe.startTime.IsZero():
 			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getHedgeDelay()-probeInterval/10 {
 				n.markDown(0)
 				n.isStopped.CompareAndSwap(false, silence >= stoppedDelay)
 			}
-		case c.pool.uplink.isFull() && tickCount%slowProbeFactor != 0:
+		case uploadDelay > slowProbeFactor*probeInterval && tickCount%slowProbeFactor != 0:
 		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.attemptCount.Load() > 0 || (includesDownNodes && !n.isHealthy()):
-			probe.startTime = time.Now()
+			probe.startTime = time.Now().Add(uploadDelay)
 			claimedHeight := probe.claimedHeight
-			c.tasks.Go(func() { answers <- probeAnswer{node: n, height: c.probeNode(n, claimedHeight)} })
+			c.tasks.Go(func() { answers <- probeAnswer{node: n, height: c.probeNode(n, claimedHeight, uploadDelay)} })
 		}
 	}
 }
 
 // probeNode updates the health of n, and returns the height that it claims.
-func (c *Client) probeNode(n *node, previousClaim types.Height) types.Height {
-	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout)
+func (c *Client) probeNode(n *node, previousClaim types.Height, uploadDelay time.Duration) types.Height {
+	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout+uploadDelay)
 	defer cancel()
 	verifiedHeight, startTime := c.chain.getHeight(), time.Now()
 	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{}))
-	if err != nil && ctx.Err() != nil && c.pool.uplink.isDelaying(n) {
-		return 0
-	}
 	if err != nil || response.Msg.GetChainId() != c.chainID.String() {
 		n.markDown(failurePenalty)
 		n.isStopped.Store(true)

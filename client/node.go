@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
@@ -61,7 +60,9 @@ type node struct {
 	// convictedFirms is the claim of the node's latest status, or nil.
 	convictedFirms atomic.Pointer[[]string]
 	downloads      downloadMeter
-	uploads        uploadMeter
+	bodyLimit      bodyLimit
+	// receiptTime is when the node last sent the receipts of a batch.
+	receiptTime latestTime
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil.
@@ -98,24 +99,6 @@ func (c identifiedClient) Do(request *http.Request) (*http.Response, error) {
 	return c.HTTPClient.Do(request)
 }
 
-// meteredClient adds the socket of each call with a body to meter.
-type meteredClient struct {
-	*http.Client
-	meter *uploadMeter
-}
-
-func (c meteredClient) Do(request *http.Request) (*http.Response, error) {
-	if request.ContentLength != 0 {
-		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { c.meter.addSocket(info.Conn) }}
-		request = request.WithContext(httptrace.WithClientTrace(request.Context(), trace))
-	}
-	response, err := c.Client.Do(request)
-	if err == nil {
-		limitResponseBody(request, response)
-	}
-	return response, err
-}
-
 func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node, error) {
 	audience, err := credential.GetAudience(endpoint.URL)
 	if err != nil {
@@ -126,7 +109,7 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 	}
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithCodec(responseCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
 	n := &node{Endpoint: endpoint, audience: audience, tokens: map[string]token{}}
-	var httpClient connect.HTTPClient = meteredClient{plainClient, &n.uploads}
+	var httpClient connect.HTTPClient = limitedClient{plainClient, &n.bodyLimit}
 	if len(config.Keys) > 0 {
 		chainID, key := config.Genesis.GetChainID(), config.Keys[0]
 		httpClient = identifiedClient{httpClient, func(header http.Header) error { return n.addCredentials(header, chainID, key) }}
@@ -217,7 +200,7 @@ func (n *node) markDown(penalty time.Duration) {
 // recordFailure marks the node down unless err is an orderly answer about the request.
 func (n *node) recordFailure(err error) {
 	switch code := getErrorCode(err); {
-	case errors.Is(err, errUnprovenRefusal):
+	case errors.Is(err, errUnprovenRefusal), errors.Is(err, errBodyTooLarge):
 	case errors.Is(err, verify.ErrInvalid) || errors.Is(err, types.ErrMalformed):
 		n.markDown(invalidProofPenalty)
 	case code == zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED || code == zuvarov1.ErrorCode_ERROR_CODE_INTERNAL:

@@ -60,7 +60,7 @@ func TestPermanentErrorEndsACheckThatWasUndecided(t *testing.T) {
 		}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := queue.fetchAnswer(ctx, ctx, make([]types.Transfer, 1), 0, 0)
+		_, err := queue.fetchAnswer(ctx, ctx, make([]types.Transfer, 1), 0)
 		if time.Sleep(time.Second); !isPermanent(err) || lookupCount != 2 {
 			t.Errorf("the check ended with %v after %d lookups, expected the refusal after 2", err, lookupCount)
 		}
@@ -81,9 +81,9 @@ func TestFailedLookupDoesNotHideARefusalOfAnOpenOne(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		go func() { _, _ = queue.fetchAnswer(ctx, t.Context(), make([]types.Transfer, 1), 1, 0) }()
+		go func() { _, _ = queue.fetchAnswer(ctx, t.Context(), make([]types.Transfer, 1), 1) }()
 		time.Sleep(time.Millisecond)
-		if _, err := queue.fetchAnswer(ctx, t.Context(), make([]types.Transfer, 1), 2, 0); !strings.Contains(err.Error(), "invalid_credential") {
+		if _, err := queue.fetchAnswer(ctx, t.Context(), make([]types.Transfer, 1), 2); !strings.Contains(err.Error(), "invalid_credential") {
 			t.Errorf("the check ended with %v, expected the refusal", err)
 		}
 	})
@@ -103,7 +103,7 @@ func TestLookupThatTheClientCancelsDoesNotHideTheLastError(t *testing.T) {
 		defer cancelLifetime()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		if _, err := queue.fetchAnswer(ctx, lifetime, make([]types.Transfer, 1), 0, 0); !strings.Contains(err.Error(), "invalid_credential") {
+		if _, err := queue.fetchAnswer(ctx, lifetime, make([]types.Transfer, 1), 0); !strings.Contains(err.Error(), "invalid_credential") {
 			t.Errorf("the check ended with %v, expected the error of the first lookup", err)
 		}
 	})

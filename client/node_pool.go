@@ -32,13 +32,10 @@ type nodePool struct {
 	// meanResponseTime is a moving average without the round trips. Both fields are in nanoseconds.
 	meanResponseTime atomic.Int64
 	networkDelay     atomic.Int64
-	// latestIncludedStart is the start of the latest attempt that has got receipts.
-	latestIncludedStart atomic.Pointer[time.Time]
-	// lateReceiptTime is when a receipt last arrived after the receipt timeout.
-	lateReceiptTime atomic.Pointer[time.Time]
 	// downloads covers the reads from all nodes.
 	downloads downloadMeter
-	uplink    uplink
+	// uploadDeadline is uploadWindow.deadline.
+	uploadDeadline latestTime
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {

@@ -4,10 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestResendsReachEveryHealthyNodeInTurnAndAvoidedOnesLast(t *testing.T) {
@@ -65,46 +62,4 @@ func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {
 	if n.recordRoundTrip(322 * time.Millisecond); n.getRoundTrip() != 12*time.Millisecond {
 		t.Errorf("round trip is %s, expected 12ms", n.getRoundTrip())
 	}
-}
-
-func TestAttemptIsAbandonedOnceAClearlyLaterOneHasReceipts(t *testing.T) {
-	const hedgeDelay = 100 * time.Millisecond
-	for _, test := range []struct {
-		lead                                 time.Duration
-		hasReceipts, hasBacklog, isAbandoned bool
-	}{{lead: hedgeDelay}, {lead: 2 * hedgeDelay, hasReceipts: true}, {lead: 2 * hedgeDelay, hasBacklog: true}, {lead: 2 * hedgeDelay, isAbandoned: true}} {
-		synctest.Test(t, func(t *testing.T) {
-			pool := &nodePool{minHedgeDelay: hedgeDelay}
-			c := &Client{genesis: &types.Genesis{Parameters: types.NewDefaultParameters()}, chain: newChainTracker(nil, nil), pool: pool}
-			a := &attempt{node: new(node), startTime: time.Now(), hasAnswered: true, hasReceipts: test.hasReceipts}
-			d := &delivery{job: &job{Client: c}, attempts: []*attempt{a}}
-			if d.recordReceipts(&attempt{startTime: a.startTime.Add(test.lead)}); test.hasBacklog {
-				d.recordReceipts(&attempt{startTime: a.startTime.Add(-time.Minute)})
-			}
-			for _, expected := range []bool{false, test.isAbandoned} { // The node may lag by the hedge delay.
-				time.Sleep(hedgeDelay)
-				if d.abandonStalledAttempts(); a.isAbandoned != expected {
-					t.Errorf("isAbandoned is %v after %s for %+v", a.isAbandoned, time.Since(a.startTime), test)
-				}
-			}
-		})
-	}
-}
-
-func TestBlocksWithoutABatchCountOnlyAfterTheReceiptTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const ms = time.Millisecond
-		n := newMeasuredNode("", 200*ms)
-		c := &Client{genesis: &types.Genesis{Parameters: types.Parameters{BlockIntervalMs: 100}}, chain: &chainTracker{height: 9}, pool: &nodePool{nodes: []*node{n}}}
-		c.pool.updateNetworkDelay()
-		a := &attempt{node: n, startTime: time.Now(), hasAnswered: true, overdueHeight: 4}
-		d := &delivery{job: &job{Client: c}, attempts: []*attempt{a}}
-		for ; !a.isAbandoned; d.abandonStalledAttempts() {
-			time.Sleep(100 * ms)
-		}
-		// The receipt timeout is 1.5 s, and the node may lag by 400 ms.
-		if age := time.Since(a.startTime); age != 2000*ms {
-			t.Errorf("the attempt was abandoned after %s, expected 2s", age)
-		}
-	})
 }

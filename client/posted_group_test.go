@@ -43,7 +43,7 @@ func TestRowsOfAPostKeepAReferenceCheckWithinItsLimit(t *testing.T) {
 			results <- result
 		}()
 	}
-	f.waitUntil(func() bool { return c.GetPendingRowCount(chaintest.GetFirmName(0))+len(results) == postCount })
+	f.waitUntil(func() bool { return c.GetPendingRowCount()+len(results) == postCount })
 	f.flush(c)
 	for range postCount {
 		f.requireStatus(types.StatusPending.String(), <-results)
@@ -100,7 +100,7 @@ func TestRepeatedTransferDoesNotWaitForAGroupLookup(t *testing.T) {
 	f.appendPaidRows(rows[1:])
 	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Hour})
 	f.setFaults(nodeFaults{onGetTransfer: func(ctx context.Context) {
-		for ctx.Err() == nil && c.GetPendingRowCount(rows[0].Firm) > 1 {
+		for ctx.Err() == nil && c.GetPendingRowCount() > 1 {
 			time.Sleep(time.Millisecond)
 		}
 	}})

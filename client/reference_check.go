@@ -72,11 +72,6 @@ func (c *Client) getHeightSlack() types.Height {
 	return types.Height(c.genesis.Parameters.ReferenceWindow / 4)
 }
 
-// checkCursor says where a further check of the same referenceCount references continues.
-type checkCursor struct {
-	referenceCount, nextIndex int
-}
-
 // checkReferences asks the indexes that f trusts about rows, and sets firstUse or isUndecided. It returns the last
 // height of the range, from genesis, that the answer covers. That is at least minHeight, which must
 // not be above the verified height: other checks of f may share the request.
@@ -88,16 +83,10 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 	for _, row := range rows {
 		transfers = append(append(transfers, row.transfer), row.postedTransfers...)
 	}
-	// An answer may decide only a part of a group, and so no entry. The same lookup would give that answer again.
-	firstIndex, cursor := 0, &rows[0].checkCursor
-	if cursor.referenceCount == len(transfers) {
-		firstIndex = cursor.nextIndex
-	}
-	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, transfers, minHeight, firstIndex)
+	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, transfers, minHeight)
 	if err != nil {
 		return 0, fmt.Errorf("check the references of firm %q, which needs trusted nodes that index it: %w", f.Firm, err)
 	}
-	*cursor = checkCursor{referenceCount: len(transfers), nextIndex: answer.nextIndex}
 	offset := 0
 	for _, row := range rows {
 		offset = row.takeAnswer(answer, offset)

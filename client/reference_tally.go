@@ -11,8 +11,6 @@ import (
 
 // indexAnswer is what one index, or a quorum of them, says about a list of references.
 type indexAnswer struct {
-	// nextIndex is the first reference after those of a shortened lookup, or 0.
-	nextIndex int
 	// firstUses has a zero position for each reference that is unused in heights 1 to coveredHeight, or undecided.
 	firstUses     []types.Position
 	coveredHeight types.Height
@@ -29,17 +27,6 @@ func (a *indexAnswer) getRange(offset, count int) indexAnswer {
 		part.isUndecided = a.isUndecided[offset:][:count]
 	}
 	return part
-}
-
-// padWithUndecided returns the answer for totalCount references, of which this one covers those from firstIndex. The others
-// are undecided. So are the unused ones unless firstIndex is 0, because their rows would be signed before earlier rows.
-func (a *indexAnswer) padWithUndecided(firstIndex, totalCount int) *indexAnswer {
-	padded := &indexAnswer{firstUses: make([]types.Position, totalCount), coveredHeight: a.coveredHeight, isUndecided: slices.Repeat([]bool{true}, totalCount)}
-	for index, firstUse := range a.firstUses {
-		padded.firstUses[firstIndex+index] = firstUse
-		padded.isUndecided[firstIndex+index] = (a.isUndecided != nil && a.isUndecided[index]) || (firstIndex > 0 && !isUsedPosition(firstUse))
-	}
-	return padded
 }
 
 func (a *indexAnswer) hasDecidedReference() bool {

@@ -29,7 +29,7 @@ const (
 // getResponseLimits returns the bounds of one message in the response to method.
 func getResponseLimits(method string) (maxBytes, maxElements int) {
 	switch method {
-	case "GetStatus", "GetCommit", "GetHistoryProof", "CheckReferences", "SubmitBatches":
+	case "GetStatus", "GetCommit", "GetHistoryProofs", "CheckReferences", "SubmitBatches":
 		return maxResponseBytes / paymentLimitDivisor, maxResponseElements / paymentLimitDivisor
 	}
 	return maxResponseBytes, maxResponseElements

@@ -22,6 +22,9 @@ const (
 var (
 	ErrClosed  = errors.New("client is closed")
 	ErrTimeout = errors.New("no answer within the timeout")
+	// ErrNotSent accompanies another cause of StatusUnknown if the row was never signed. This submission
+	// cannot execute, but an earlier one of the same reference may have.
+	ErrNotSent = errors.New("not sent")
 	// ErrReferenceUsed means that a reference already has an outcome.
 	ErrReferenceUsed = errors.New("reference is already used")
 	// ErrUnauthorized means that the chain did not accept a signing key for its firm.

@@ -3,17 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
-)
-
-const (
-	// maxJobRows starts a job before the linger ends. It counts the rows of posted groups too, and so keeps a firm's references within one request.
-	maxJobRows = 8192
-	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
-	maxJobBatches = 1024
 )
 
 // Transfer is one row to settle.
@@ -37,16 +29,6 @@ type Action struct {
 	// A first use of the reference with either payload is a repeat.
 	Protocol3Payload []byte
 	Signers          []FirmKey
-}
-
-// submissionQueue holds the entries that linger.
-type submissionQueue struct {
-	mutex    sync.Mutex
-	entries  []*entry
-	rowCount int
-	// postedRowCount counts the rows of the groups that the entries post.
-	postedRowCount int
-	timer          *time.Timer
 }
 
 // Submit queues one transfer, or an atomic group of 2 to 16. It blocks only while Options.MaxPending
@@ -120,7 +102,7 @@ func waitForResults(ctx context.Context, submit func(done func([]Result)) error)
 
 // Flush ends the linger and waits until every submitted row has its result. Submit blocks meanwhile.
 func (c *Client) Flush(ctx context.Context) error {
-	c.flushQueue()
+	c.dispatcher.endLinger()
 	if err := c.capacity.Acquire(ctx, int64(c.options.MaxPending)); err != nil {
 		return err
 	}
@@ -139,47 +121,51 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	if err := c.capacity.Acquire(ctx, int64(len(e.rows))); err != nil {
 		return err
 	}
-	queue := &c.queue
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if c.lifetime.Err() != nil {
-		c.capacity.Release(int64(len(e.rows)))
-		return context.Cause(c.lifetime)
+	if e.queue = c.keylessQueue; e.findFirm() != nil {
+		e.queue = e.findFirm().queue
 	}
-	e.addToPendingRowCounts(1)
-	queue.entries, queue.rowCount = append(queue.entries, e), queue.rowCount+len(e.rows)
-	queue.postedRowCount += len(e.rows[0].postedTransfers)
-	if queue.rowCount+queue.postedRowCount >= maxJobRows || queue.rowCount >= maxJobBatches*c.options.MaxBatch {
-		c.startJob()
-	} else if queue.timer == nil {
-		queue.timer = time.AfterFunc(c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load()), c.flushQueue)
+	rowCount := int64(len(e.rows))
+	c.pendingRowCount.Add(rowCount)
+	err := c.dispatcher.addEntry(e)
+	if err != nil {
+		c.releaseCapacity(rowCount)
 	}
-	return nil
+	return err
 }
 
-func (c *Client) flushQueue() {
-	c.queue.mutex.Lock()
-	defer c.queue.mutex.Unlock()
-	if len(c.queue.entries) > 0 {
-		c.startJob()
+func (c *Client) releaseCapacity(rowCount int64) {
+	c.pendingRowCount.Add(-rowCount)
+	c.capacity.Release(rowCount)
+}
+
+func (c *Client) initializeDispatcher() {
+	c.keylessQueue = newFirmQueue(nil, &c.pool.uploadDeadline, 1)
+	c.dispatcher = dispatcher{
+		lifetime: c.lifetime, options: &c.options, queues: []*firmQueue{c.keylessQueue}, startJob: c.startJob,
+		getLinger: func() time.Duration {
+			return c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load())
+		},
+		failEntries: func(entries []*entry, cause error) {
+			c.tasks.Go(func() { c.failEntries(StatusUnknown, cause, entries...) })
+		},
+	}
+	for _, f := range c.firms {
+		c.dispatcher.queues = append(c.dispatcher.queues, f.queue)
 	}
 }
 
-// startJob hands the queued entries to a new job. The caller holds the queue's mutex.
-func (c *Client) startJob() {
-	queue := &c.queue
-	entries, rowCount := queue.entries, int64(queue.rowCount)
-	queue.entries, queue.rowCount, queue.postedRowCount = make([]*entry, 0, len(entries)), 0, 0
-	if queue.timer != nil {
-		queue.timer.Stop()
-		queue.timer = nil
+// startJob does not count the job of a backlog, which would lengthen the linger of other firms.
+func (c *Client) startJob(entries []*entry, isBacklog bool) {
+	var jobCount, rowCount int64
+	if !isBacklog {
+		jobCount, rowCount = 1, int64(countRows(entries))
 	}
-	c.activeJobCount.Add(1)
+	c.activeJobCount.Add(jobCount)
 	c.activeRowCount.Add(rowCount)
 	c.startMonitor.Do(func() { c.tasks.Go(c.monitorNodes) })
 	c.tasks.Go(func() {
 		c.runJob(entries)
-		c.activeJobCount.Add(-1)
+		c.activeJobCount.Add(-jobCount)
 		c.activeRowCount.Add(-rowCount)
 	})
 }

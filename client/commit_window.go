@@ -1,0 +1,95 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// defaultWindowWork applies until a node names its window, and to nodes that name none.
+	defaultWindowWork = 1 << 16
+	// minWindowWork and maxWindowWork bound what a node's claim can do.
+	minWindowWork, maxWindowWork = 1 << 8, 1 << 32
+	// windowClaimLifetime is how much older than the latest claim that of another node may be, and still count.
+	windowClaimLifetime = 2 * time.Second
+	// loadMemory is how long a full window or a late receipt shows that the chain has a queue of the firm's batches.
+	loadMemory = 10 * time.Second
+)
+
+// commitWindow bounds the work of one firm's rows between their reference check and their results, by the windows that the
+// entry nodes name. It also follows the firm's receipts, which tell a queue from a node that withholds batches.
+type commitWindow struct {
+	activeWork atomic.Int64
+
+	mutex    sync.Mutex
+	claims   map[*node]windowClaim
+	limit    types.Work
+	progress receiptProgress
+}
+
+type windowClaim struct {
+	work        types.Work
+	receiveTime time.Time
+}
+
+// receiptProgress describes the latest receipts of a firm.
+type receiptProgress struct {
+	// receiptTime is when one last arrived, and latestSendTime the latest at which a batch with receipts was sent.
+	receiptTime, latestSendTime time.Time
+	// loadTime is when the window was last full, or a receipt late.
+	loadTime time.Time
+}
+
+// recordClaim sets the limit by the highest recent claim. A false high one only gets batches refused by the other nodes,
+// while a false low one would throttle the firm. A quarter is added, so that a node has batches to admit at each commit.
+func (w *commitWindow) recordClaim(n *node, work types.Work) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.claims[n], w.limit = windowClaim{work: min(work, maxWindowWork), receiveTime: now}, minWindowWork
+	for source, claim := range w.claims {
+		if now.Sub(claim.receiveTime) > windowClaimLifetime {
+			delete(w.claims, source)
+		} else {
+			w.limit = max(w.limit, claim.work+claim.work/4)
+		}
+	}
+}
+
+// getFreeWork may return a negative value after the limit has fallen.
+func (w *commitWindow) getFreeWork() int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return int64(w.limit) - w.activeWork.Load()
+}
+
+func (w *commitWindow) recordLoad() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.progress.loadTime = time.Now()
+}
+
+func (w *commitWindow) recordReceipt(sendTime time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.progress.receiptTime = time.Now(); sendTime.After(w.progress.latestSendTime) {
+		w.progress.latestSendTime = sendTime
+	}
+}
+
+func (w *commitWindow) getProgress() receiptProgress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.progress
+}
+
+// releaseWork frees the part of the commit window that entries hold. It is idempotent.
+func releaseWork(entries ...*entry) {
+	for _, e := range entries {
+		e.queue.commits.activeWork.Add(-e.work)
+		e.work = 0
+	}
+}

@@ -1,0 +1,197 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxJobRows ends the linger early. It counts the rows of posted groups too.
+	maxJobRows = 8192
+	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
+	maxJobBatches = 1024
+	// releaseInterval is the time between the looks at the windows of the firms with a backlog.
+	releaseInterval = 10 * time.Millisecond
+	// The deadlines of one job's entries differ by at most 1/deadlineSpreadDivisor of Options.Timeout.
+	deadlineSpreadDivisor = 32
+	// A waiting row is not started in the last quarter of its timeout, or the last maxStartMargin. In a lasting
+	// overload, every row would otherwise be signed just before its deadline, and execute without a result.
+	maxStartMargin = 10 * time.Second
+)
+
+var errBacklogTimeout = fmt.Errorf("%w: the row waited in the client behind earlier rows of its firm", ErrTimeout)
+
+// firmQueue holds the entries of one firm, unchecked and unsigned, until both of its windows have space.
+type firmQueue struct {
+	commits commitWindow
+	uploads uploadWindow
+	// checks is nil in the queue of the drafts for which the client holds no key.
+	checks *checkQueue
+
+	// The remaining fields require the dispatcher's mutex. hasBacklog says that entries have had to wait.
+	entries    []*entry
+	hasBacklog bool
+}
+
+// newFirmQueue returns the queue of one of firmCount firms.
+func newFirmQueue(checks *checkQueue, uploadDeadline *latestTime, firmCount int) *firmQueue {
+	return &firmQueue{
+		checks:  checks,
+		commits: commitWindow{claims: map[*node]windowClaim{}, limit: defaultWindowWork},
+		uploads: uploadWindow{deadline: uploadDeadline, limit: int64(max(initialUploadBytes/firmCount, minUploadBytes)), bytesPerSecond: initialUploadRate},
+	}
+}
+
+// getFreeRowCount returns how many rows fit the upload window. A backlog waits for a quarter of it, to keep its batches large.
+func (q *firmQueue) getFreeRowCount() int {
+	pendingBytes, limit := q.uploads.getUsage()
+	if q.checks != nil {
+		pendingBytes += int64(q.checks.countDueReferences()) * typicalRowBytes
+	}
+	if q.hasBacklog && limit-pendingBytes < limit/4 {
+		return 0
+	}
+	return int((limit - pendingBytes) / typicalRowBytes)
+}
+
+// takeStartableEntries removes the entries that fit the windows, and adds their work to the commit window.
+func (q *firmQueue) takeStartableEntries(maxBatch int) []*entry {
+	freeWork, freeRowCount := q.commits.getFreeWork(), q.getFreeRowCount()
+	count, transferCount, work := 0, 0, int64(0)
+	for ; count < len(q.entries) && work < freeWork && freeRowCount > 0; count++ {
+		e := q.entries[count]
+		if e.joint != nil {
+			e.work = int64(e.joint.body.GetWork())
+		} else {
+			if e.work = int64(types.RowWork); transferCount%maxBatch == 0 {
+				e.work += int64(types.SignatureWork)
+			}
+			transferCount++
+		}
+		work, freeRowCount = work+e.work, freeRowCount-e.countReferences()
+	}
+	if q.commits.activeWork.Add(work); work >= freeWork {
+		q.commits.recordLoad()
+	}
+	return q.takeEntries(count)
+}
+
+func (q *firmQueue) takeEntries(count int) []*entry {
+	taken := slices.Clone(q.entries[:count])
+	clear(q.entries[:count])
+	q.entries = q.entries[count:]
+	return taken
+}
+
+// countEntriesBefore returns how many of entries, which ascend by deadline, have one before deadline.
+func countEntriesBefore(entries []*entry, deadline time.Time) int {
+	count, _ := slices.BinarySearchFunc(entries, deadline, func(e *entry, deadline time.Time) int { return e.deadline.Compare(deadline) })
+	return count
+}
+
+// dispatcher turns submitted entries into jobs. The entries of one linger period that need not wait form one job, and
+// share requests. A firm with a backlog gets jobs of its own, so that it delays no other.
+type dispatcher struct {
+	lifetime  context.Context
+	options   *Options
+	queues    []*firmQueue
+	getLinger func() time.Duration
+	// startJob and failEntries must not block.
+	startJob    func(entries []*entry, isBacklog bool)
+	failEntries func(entries []*entry, cause error)
+
+	mutex     sync.Mutex
+	lingering []*entry
+	// referenceCount is that of lingering.
+	referenceCount            int
+	lingerTimer, releaseTimer *time.Timer
+}
+
+// addEntry fails only after the end of the lifetime.
+func (d *dispatcher) addEntry(e *entry) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.lifetime.Err() != nil {
+		return context.Cause(d.lifetime)
+	}
+	d.lingering, d.referenceCount = append(d.lingering, e), d.referenceCount+e.countReferences()
+	if d.referenceCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) {
+		d.dispatchLingeringEntries()
+	} else if d.lingerTimer == nil {
+		d.lingerTimer = time.AfterFunc(d.getLinger(), d.endLinger)
+	}
+	return nil
+}
+
+func (d *dispatcher) endLinger() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dispatchLingeringEntries()
+}
+
+// dispatchLingeringEntries and updateBacklog require the mutex.
+func (d *dispatcher) dispatchLingeringEntries() {
+	if d.lingerTimer != nil {
+		d.lingerTimer.Stop()
+	}
+	deadline := time.Now().Add(d.options.Timeout)
+	for _, e := range d.lingering {
+		e.deadline, e.queue.entries = deadline, append(e.queue.entries, e)
+	}
+	clear(d.lingering)
+	d.lingering, d.referenceCount, d.lingerTimer = d.lingering[:0], 0, nil
+	var shared []*entry
+	for _, q := range d.queues {
+		if q.hasBacklog || len(q.entries) == 0 {
+			continue
+		}
+		entries := q.takeStartableEntries(d.options.MaxBatch)
+		if d.updateBacklog(q); q.hasBacklog {
+			d.startBacklogJobs(entries)
+		} else {
+			shared = append(shared, entries...)
+		}
+	}
+	if len(shared) > 0 {
+		d.startJob(shared, false)
+	}
+}
+
+func (d *dispatcher) updateBacklog(q *firmQueue) {
+	if q.hasBacklog = len(q.entries) > 0; q.hasBacklog && d.releaseTimer == nil {
+		d.releaseTimer = time.AfterFunc(releaseInterval, d.releaseBacklogs)
+	}
+}
+
+// releaseBacklogs fails the waiting entries that are too late to start, or all after the end of the lifetime, and starts those that fit.
+func (d *dispatcher) releaseBacklogs() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.releaseTimer = nil
+	minDeadline := time.Now().Add(min(d.options.Timeout/4, maxStartMargin))
+	for _, q := range d.queues {
+		if !q.hasBacklog {
+			continue
+		}
+		if d.lifetime.Err() != nil {
+			d.failEntries(q.takeEntries(len(q.entries)), context.Cause(d.lifetime))
+		} else if count := countEntriesBefore(q.entries, minDeadline); count > 0 {
+			d.failEntries(q.takeEntries(count), q.checks.addLastError(errBacklogTimeout))
+		}
+		d.startBacklogJobs(q.takeStartableEntries(d.options.MaxBatch))
+		d.updateBacklog(q)
+	}
+}
+
+func (d *dispatcher) startBacklogJobs(entries []*entry) {
+	for len(entries) > 0 {
+		count := min(1+countEntriesBefore(entries[1:], entries[0].deadline.Add(d.options.Timeout/deadlineSpreadDivisor)), maxJobRows)
+		d.startJob(entries[:count:count], true)
+		entries = entries[count:]
+	}
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestWaitingRowIsNotStartedShortlyBeforeItsDeadline(t *testing.T) {
+	const timeout, rowCount = 20 * time.Second, 100
+	for releaseDelay, expectedStartedCount := range map[time.Duration]int{14 * time.Second: rowCount, 16 * time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			queue, startedCount, failedCount := newFirmQueue(nil, new(latestTime), 1), 0, 0
+			d := &dispatcher{
+				lifetime: t.Context(), options: &Options{MaxBatch: rowCount, Timeout: timeout}, queues: []*firmQueue{queue},
+				getLinger: func() time.Duration { return time.Millisecond },
+				startJob:  func(entries []*entry, _ bool) { startedCount += len(entries) },
+				failEntries: func(entries []*entry, cause error) {
+					if errors.Is(cause, ErrTimeout) {
+						failedCount += len(entries)
+					}
+				},
+			}
+			queue.commits.activeWork.Store(defaultWindowWork)
+			for range rowCount {
+				if err := d.addEntry(&entry{rows: make([]row, 1), queue: queue}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(releaseDelay)
+			queue.commits.activeWork.Store(0)
+			time.Sleep(timeout - releaseDelay)
+			if synctest.Wait(); startedCount != expectedStartedCount || startedCount+failedCount != rowCount {
+				t.Errorf("after %s, %d rows started and %d timed out, expected %d of %d to start", releaseDelay, startedCount, failedCount, expectedStartedCount, rowCount)
+			}
+		})
+	}
+}
+
+func TestOneNodeCannotLowerTheWindowThatAnotherNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, first, second := &newFirmQueue(nil, nil, 1).commits, new(node), new(node)
+		expectLimit := func(n *node, claim types.Work, expected int64) {
+			t.Helper()
+			if window.recordClaim(n, claim); window.getFreeWork() != expected {
+				t.Errorf("after a claim of %d the limit is %d, expected %d", claim, window.getFreeWork(), expected)
+			}
+		}
+		expectLimit(first, 1<<64-1, maxWindowWork*5/4)
+		expectLimit(first, 4000, 5000)
+		expectLimit(second, 0, 5000)
+		time.Sleep(2 * windowClaimLifetime)
+		expectLimit(second, 0, minWindowWork)
+	})
+}

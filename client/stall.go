@@ -1,0 +1,102 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// overdueBlockCount blocks without the batches mean that their entry node withholds them, unless the chain has a queue.
+	overdueBlockCount = 3
+	// A receipt is late after two block intervals, receiptProcessingTime and receiptRoundTripCount round trips of the network.
+	receiptProcessingTime = 500 * time.Millisecond
+	receiptRoundTripCount = 4
+	// A queue excuses at most maxQueueFactor receipt timeouts, so a node cannot hold batches by passing on a few.
+	maxQueueFactor = 4
+	// A firm with at most smallFirmWork in its commit window can afford to resend all of it at the first doubt.
+	smallFirmWork = 8192
+	// falseAlarmMemory is how long an answer of a node that was taken for down shows that nodes are only busy.
+	falseAlarmMemory = 2 * time.Second
+)
+
+// stall says why the batches of an attempt should also go to another node.
+type stall int
+
+const (
+	noStall stall = iota
+	// silenceStall: the node has not answered the request.
+	silenceStall
+	// downStall: the node fails its probes.
+	downStall
+	// omissionStall: blocks lack the batches, and no queue explains that.
+	omissionStall
+)
+
+// stallDetector tells a failed entry node from a busy chain, by probes and verified receipts, never by a node's claim.
+type stallDetector struct {
+	pool          *nodePool
+	blockInterval time.Duration
+	// includedSendTime is the latest at which an attempt with receipts was sent.
+	includedSendTime latestTime
+	// falseAlarmTime is when a node last sent receipts after a downStall.
+	falseAlarmTime latestTime
+}
+
+// getReceiptTimeout allows a batch to miss one block.
+func (s *stallDetector) getReceiptTimeout() time.Duration {
+	return 2*s.blockInterval + receiptProcessingTime + receiptRoundTripCount*time.Duration(s.pool.networkDelay.Load())
+}
+
+func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow) {
+	now := time.Now()
+	a.hasReceipts = true
+	a.node.receiptTime.advanceTo(now)
+	s.includedSendTime.advanceTo(a.sendTime)
+	if window.recordReceipt(a.sendTime); a.stall == noStall && now.Sub(a.sendTime) > s.getReceiptTimeout() {
+		window.recordLoad()
+	}
+	if a.stall == downStall {
+		s.falseAlarmTime.advanceTo(now)
+	}
+}
+
+// findStall judges a, which isFirst if no earlier attempt of its delivery has stalled. hasMissedBlocks says that the chain has reached a.overdueHeight.
+func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) stall {
+	isDue := time.Since(a.sendTime) > a.answerDelay
+	isOmitted := isDue && slices.ContainsFunc(a.listPendingQueues(), func(q *firmQueue) bool { return s.isOmitted(a, &q.commits, isFirst, hasMissedBlocks) })
+	if !isOmitted {
+		a.omissionTime = time.Time{}
+	} else if a.omissionTime.IsZero() {
+		a.omissionTime = time.Now()
+	}
+	switch {
+	case isDue && !a.hasAnswered:
+		return silenceStall
+	case (isDue || isFirst) && s.isNodeDown(a):
+		return downStall
+	case isOmitted && time.Since(a.omissionTime) >= s.pool.getMaxLag(a.node):
+		return omissionStall
+	}
+	return noStall
+}
+
+// isNodeDown requires that another node is up. After a false alarm, only a stopped node loses the batches that it has admitted.
+func (s *stallDetector) isNodeDown(a *attempt) bool {
+	mayBeBusy := a.hasAnswered && !a.node.isStopped.Load() && time.Since(s.falseAlarmTime.getTime()) < falseAlarmMemory
+	return !a.node.isHealthy() && !mayBeBusy && slices.ContainsFunc(s.pool.nodes, (*node).isHealthy)
+}
+
+// isOmitted reports whether the batches of a that belong to the firm of window should have their receipts.
+func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, hasMissedBlocks bool) bool {
+	age, timeout, progress := time.Since(a.sendTime), s.getReceiptTimeout(), window.getProgress()
+	// Heights alone mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
+	isLate := hasMissedBlocks && age > timeout+a.upload.allowance
+	isSmall := window.activeWork.Load() <= smallFirmWork
+	isLoaded := time.Since(progress.loadTime) < loadMemory
+	if isLoaded || (!isSmall && a.node.receiptTime.getTime().After(a.sendTime)) {
+		isQueueAdvancing := time.Since(progress.receiptTime) < timeout && progress.latestSendTime.Sub(a.sendTime) < timeout
+		return isLate && (!isQueueAdvancing || age > maxQueueFactor*timeout)
+	}
+	// Without a queue, batches commit in order. So one block shows a node that withholds or cannot forward them.
+	return isLate || (isFirst && !a.hasReceipts && s.includedSendTime.getTime().Sub(a.sendTime) > s.pool.getMaxLag(a.node)+a.upload.allowance)
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// stallFixture has an answered attempt, on a chain with blocks of one second.
+type stallFixture struct {
+	stallDetector
+	attempt *attempt
+	window  *commitWindow
+}
+
+func newStallFixture(n *node) *stallFixture {
+	pool := &nodePool{minHedgeDelay: 100 * time.Millisecond, nodes: []*node{n, newMeasuredNode("", n.getRoundTrip())}}
+	pool.updateNetworkDelay()
+	queue, a := newFirmQueue(nil, &pool.uploadDeadline, 1), &attempt{node: n, sendTime: time.Now(), hasAnswered: true, upload: new(upload)}
+	a.batches = []*outgoingBatch{{entries: []*entry{{queue: queue}}, attempt: a}}
+	return &stallFixture{stallDetector: stallDetector{pool: pool, blockInterval: time.Second}, attempt: a, window: &queue.commits}
+}
+
+// measureStall calls onBlock every second, and returns the attempt's age at its stall, in steps of 50 ms.
+func (f *stallFixture) measureStall(onBlock func()) time.Duration {
+	for {
+		time.Sleep(50 * time.Millisecond)
+		age := time.Since(f.attempt.sendTime)
+		if age%time.Second == 0 {
+			onBlock()
+		}
+		if f.findStall(f.attempt, true, age >= overdueBlockCount*f.blockInterval) != noStall || age > time.Minute {
+			return age
+		}
+	}
+}
+
+func TestAnsweredAttemptStallsUnlessAQueueExplainsItsDelay(t *testing.T) {
+	const ms = time.Millisecond
+	// Each block has the receipts of a batch that was sent lead after the attempt.
+	for name, test := range map[string]struct {
+		lead                                time.Duration
+		isFull, isLarge, isSameNode, isIdle bool
+		expectedAge                         time.Duration
+	}{
+		"overtaken":                        {lead: 200 * ms, expectedAge: 1100 * ms},
+		"overtaken within the node's lag":  {lead: 100 * ms, expectedAge: 10150 * ms},
+		"large firm, node without receipt": {lead: 200 * ms, isLarge: true, expectedAge: 1100 * ms},
+		"large firm, busy node":            {lead: 200 * ms, isLarge: true, isSameNode: true, expectedAge: 10150 * ms},
+		"no receipts":                      {isIdle: true, expectedAge: 3100 * ms},
+		"full window, no receipts":         {isFull: true, isIdle: true, expectedAge: 3100 * ms},
+		"full window, advancing queue":     {lead: 200 * ms, isFull: true, expectedAge: 10150 * ms},
+		"full window, queue has passed":    {lead: 2600 * ms, isFull: true, expectedAge: 3100 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newStallFixture(new(node))
+			other := &attempt{node: new(node), sendTime: f.attempt.sendTime.Add(test.lead)}
+			if test.isSameNode {
+				other.node = f.attempt.node
+			}
+			if test.isLarge {
+				f.window.activeWork.Store(smallFirmWork + 1)
+			}
+			if test.isFull {
+				f.window.recordLoad()
+			}
+			age := f.measureStall(func() {
+				if !test.isIdle {
+					f.recordReceipts(other, f.window)
+				}
+			})
+			if age != test.expectedAge {
+				t.Errorf("%s: the attempt stalled after %s, expected %s", name, age, test.expectedAge)
+			}
+		})
+	}
+}
+
+func TestBlocksWithoutABatchCountOnlyAfterTheReceiptTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStallFixture(newMeasuredNode("", 200*time.Millisecond))
+		f.blockInterval, f.pool.minHedgeDelay = 100*time.Millisecond, 0
+		// The receipt timeout is 1.5 s, and the node may lag by 400 ms.
+		if age := f.measureStall(func() {}); age != 1950*time.Millisecond {
+			t.Errorf("the attempt stalled after %s, expected 1.95s", age)
+		}
+	})
+}
+
+func TestAfterAFalseAlarmOnlyAStoppedNodeLosesItsBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStallFixture(new(node))
+		expectStall := func(expected stall) {
+			t.Helper()
+			if actual := f.findStall(f.attempt, true, false); actual != expected {
+				t.Errorf("the stall is %d, expected %d", actual, expected)
+			}
+		}
+		f.attempt.node.markDown(0)
+		expectStall(downStall)
+		f.recordReceipts(&attempt{node: new(node), sendTime: time.Now(), stall: downStall}, f.window)
+		expectStall(noStall)
+		f.attempt.node.isStopped.Store(true)
+		expectStall(downStall)
+		f.attempt.node.isStopped.Store(false)
+		time.Sleep(falseAlarmMemory)
+		expectStall(downStall)
+	})
+}
