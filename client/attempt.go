@@ -50,7 +50,7 @@ func (a *attempt) listPendingQueues() (queues []*firmQueue) {
 func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
 	for _, window := range windows {
 		index := slices.IndexFunc(a.batches, func(batch *outgoingBatch) bool {
-			return uint32(batch.firmID) == window.GetFirmId() && batch.actionSummary == nil
+			return uint32(batch.firmID) == window.GetFirmId() && !batch.isAction()
 		})
 		if index >= 0 {
 			a.batches[index].getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
@@ -110,13 +110,9 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 		return err
 	}
 	defer stream.Close()
-	// A result refers to its batch's block, and from an older node also to the block of each row's first use.
-	blocks, maxBlockCount := confirmedBlocks{}, 0
-	for _, batch := range a.batches {
-		maxBlockCount += 1 + batch.rowCount
-	}
+	blocks := confirmedBlocks{}
 	for messageCount, resultCount := 0, 0; stream.Receive(); messageCount++ {
-		if resultCount += len(stream.Msg().GetResults()); max(messageCount-1, resultCount) > len(a.batches) || len(blocks)+len(stream.Msg().GetBlocks()) > maxBlockCount {
+		if resultCount += len(stream.Msg().GetResults()); max(messageCount-1, resultCount, len(blocks)+len(stream.Msg().GetBlocks())) > len(a.batches) {
 			return fmt.Errorf("%w: more messages, results or blocks than %d batches need", verify.ErrInvalid, len(a.batches))
 		}
 		if err := blocks.addBlocks(ctx, c.chain, a.node, stream.Msg().GetBlocks()); err != nil {
@@ -155,7 +151,6 @@ func (a *attempt) verifyResult(blocks confirmedBlocks, message *zuvarov1.BatchRe
 	for _, e := range batch.entries {
 		for index := range e.rows {
 			leaf := e.getExpectedOutcome(index)
-			leaf.Action = batch.actionSummary
 			leaf.Status, leaf.Salt = types.Status(statuses[len(leaves)]), types.Salt(salts[len(leaves)*saltSize:])
 			leaves = append(leaves, leaf)
 		}

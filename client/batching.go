@@ -21,11 +21,10 @@ type outgoingBatch struct {
 	entries  []*entry
 	rowCount int
 	rowBytes int
-	// data, firmID, lastHeight, the end of the window, and actionSummary, if the batch is an action, are set by signing.
-	data          []byte
-	firmID        types.FirmID
-	lastHeight    types.Height
-	actionSummary *types.ActionSummary
+	// data, firmID and lastHeight, the end of the window, are set by signing.
+	data       []byte
+	firmID     types.FirmID
+	lastHeight types.Height
 	// wasChecked says that this client found all references unused.
 	wasChecked bool
 
@@ -38,8 +37,8 @@ type outgoingBatch struct {
 	// refusal is the latest permanent error, and refusalCount counts them among the failures.
 	refusal      error
 	refusalCount int
-	// refusingNodes sent those errors, repeatingNodes the status repeated_batch, and expiringNodes BATCH_EXPIRED. Each holds a node once.
-	refusingNodes, repeatingNodes, expiringNodes []*node
+	// refusingNodes sent those errors, and repeatingNodes the status repeated_batch. Each holds a node once.
+	refusingNodes, repeatingNodes []*node
 }
 
 func (b *outgoingBatch) getQueue() *firmQueue { return b.entries[0].queue }
@@ -55,7 +54,7 @@ func packBatches(entries []*entry, maxBatch, maxBytes int) []*outgoingBatch {
 		key := e.rows[0].firm
 		batch := openBatches[key]
 		if e.joint != nil || batch == nil || batch.rowCount == maxBatch || batch.rowBytes > maxBytes-reservedBytes {
-			batch = &outgoingBatch{wasChecked: !e.isNew}
+			batch = &outgoingBatch{wasChecked: !e.skipsCheck}
 			if batches = append(batches, batch); e.joint == nil {
 				openBatches[key] = batch
 			}
@@ -73,19 +72,29 @@ func (j *job) signAndDeliver(entries []*entry) {
 	for _, e := range entries {
 		coveredHeight = min(coveredHeight, e.coveredHeight)
 	}
-	checkedHeight, err := j.chooseCheckedHeight(j.ctx, coveredHeight)
-	if err != nil {
-		j.failEntries(StatusUnknown, err, entries...)
-		return
+	var checked checkedBlock
+	if slices.ContainsFunc(entries, func(e *entry) bool { return !e.isCosigned() }) {
+		var err error
+		if checked, err = j.chooseCheckedBlock(j.ctx, coveredHeight); err != nil {
+			j.failEntries(StatusUnknown, err, entries...)
+			return
+		}
 	}
+	entries = slices.DeleteFunc(entries, func(e *entry) bool {
+		isUnsupported := checked.hash.IsZero() && !e.isCosigned() && slices.ContainsFunc(e.rows, func(r row) bool { return !r.transfer.Options.IsZero() })
+		if isUnsupported {
+			j.failEntries(StatusUnknown, fmt.Errorf("a row with options needs protocol 4, and block %d is of an earlier one", checked.height), e)
+		}
+		return isUnsupported
+	})
 	batches := packBatches(entries, j.options.MaxBatch, min(j.pool.getBodyLimit(), types.MaxBatchBytes))
 	// One flag says for all batches of a request whether the node may skip its own reference check.
-	j.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checkedHeight)
-	j.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checkedHeight)
+	j.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checked)
+	j.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checked)
 }
 
 // startDeliveries splits batches into requests, and signs and delivers each on its own goroutine.
-func (j *job) startDeliveries(batches []*outgoingBatch, checkedHeight types.Height) {
+func (j *job) startDeliveries(batches []*outgoingBatch, checked checkedBlock) {
 	for len(batches) > 0 {
 		count := 0
 		for rowCount := 0; count < min(len(batches), maxRequestBatches) && rowCount < maxRequestRows; count++ {
@@ -95,37 +104,38 @@ func (j *job) startDeliveries(batches []*outgoingBatch, checkedHeight types.Heig
 		batches = batches[count:]
 		j.steps.Go(func() {
 			for _, batch := range requestBatches {
-				j.signBatch(batch, checkedHeight)
+				j.signBatch(batch, checked)
 			}
 			j.deliverBatches(requestBatches)
 		})
 	}
 }
 
+func (b *outgoingBatch) isAction() bool {
+	joint := b.entries[0].joint
+	return joint != nil && joint.body.Kind == types.ActionBatch
+}
+
 // getWeight counts an action, which may be large, as a full request.
 func (b *outgoingBatch) getWeight() int {
-	if joint := b.entries[0].joint; joint != nil && joint.body.Kind == types.ActionBatch {
+	if b.isAction() {
 		return maxRequestRows
 	}
 	return b.rowCount
 }
 
-func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
-	signed, err := c.getSignedBatch(batch, checkedHeight)
+func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) {
+	signed, err := c.getSignedBatch(batch, checked)
 	if err != nil {
 		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
-	batch.firmID, batch.actionSummary = signed.Signers[0].Firm, signed.GetRowOutcome(0).Action
+	batch.firmID = signed.Signers[0].Firm
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
-	saltSeed, protocol2Height := new(signed.GetRowSaltSeed()), noHeightLimit
-	if c.isInProtocol3() {
-		protocol2Height = 0
-	}
-	firstRow := 0
+	saltSeed, firstRow := new(signed.GetRowSaltSeed()), 0
 	for _, e := range batch.entries {
-		e.signedRows, e.protocol2Height, firstRow = signedRows{saltSeed, firstRow}, protocol2Height, firstRow+len(e.rows)
-		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, max(e.requiredHeight, batch.lastHeight)
+		e.signedRows, firstRow = signedRows{saltSeed, firstRow}, firstRow+len(e.rows)
+		e.skipsCheck, e.signingHeight, e.requiredHeight = false, signingHeight, max(e.requiredHeight, batch.lastHeight)
 		if e.isReplaceable = false; e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
 		}
@@ -134,24 +144,23 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	c.counters.signedRows.Add(uint64(batch.rowCount))
 }
 
-func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height) (*types.Batch, error) {
+func (c *Client) getSignedBatch(batch *outgoingBatch, checked checkedBlock) (*types.Batch, error) {
 	if joint := batch.entries[0].joint; joint != nil {
 		if joint.signed != nil {
 			return joint.signed, nil
 		}
 		body := joint.body
-		if body.CheckedHeight = checkedHeight; joint.protocol3Payload != nil && c.isInProtocol3() {
-			body.Action = joint.protocol3Payload
-		}
+		checked.applyTo(&body)
 		return body.SignRandomized(c.chainID, joint.keys...)
 	}
 	f := batch.entries[0].rows[0].firm
 	body := types.BatchBody{
-		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{f.signer},
+		Kind: types.TransferBatch, Signers: []types.Signer{f.signer},
 		Transfers: make([]types.Transfer, len(batch.entries)),
 	}
 	for index, e := range batch.entries {
 		body.Transfers[index] = e.rows[0].transfer
 	}
+	checked.applyTo(&body)
 	return body.SignRandomized(c.chainID, f.PrivateKey)
 }

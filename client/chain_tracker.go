@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -52,6 +52,7 @@ func (b *provenBlock) conflictsWith(other *provenBlock) bool {
 type chainTracker struct {
 	*epochFollower
 	saved             *savedBlocks
+	lineage           lineage
 	stopAtFork        func(first, second *provenBlock) error
 	verificationCount atomic.Uint64
 	// verificationMutex makes concurrent receipts of one block wait for one verification.
@@ -62,12 +63,13 @@ type chainTracker struct {
 	// insertionOrder holds the keys of blocks, oldest first.
 	insertionOrder []types.Height
 	height         types.Height
-	// heightTime is when a node last showed height as its latest.
-	heightTime time.Time
 }
 
 func newChainTracker(follower *epochFollower, stopAtFork func(first, second *provenBlock) error) *chainTracker {
-	return &chainTracker{epochFollower: follower, saved: new(savedBlocks), stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{}}
+	return &chainTracker{
+		epochFollower: follower, saved: new(savedBlocks), lineage: lineage{turn: semaphore.NewWeighted(1)},
+		stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{},
+	}
 }
 
 func (t *chainTracker) getHeight() types.Height {
@@ -76,17 +78,26 @@ func (t *chainTracker) getHeight() types.Height {
 	return t.height
 }
 
-// getHeightAge returns how long ago the verified height was last known to be current.
-func (t *chainTracker) getHeightAge() time.Duration {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return time.Since(t.heightTime)
-}
-
 func (t *chainTracker) getBlock(height types.Height) *provenBlock {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.blocks[height]
+}
+
+// findHighestBlock returns a cached block from minHeight to maxHeight, or nil.
+func (t *chainTracker) findHighestBlock(minHeight, maxHeight types.Height) *provenBlock {
+	for height := maxHeight; height >= max(minHeight, 1); height-- {
+		if block := t.getBlock(height); block != nil {
+			return block
+		}
+	}
+	return nil
+}
+
+// hasSeenProtocol4 reports whether the highest block of this run or of an earlier one is of protocol 4.
+func (t *chainTracker) hasSeenProtocol4() bool {
+	latest := t.getBlock(t.getHeight())
+	return (latest != nil && latest.isOfProtocol4()) || (len(t.saved.loaded) > 0 && t.saved.loaded[0].isOfProtocol4())
 }
 
 // findEquivalent returns a verified block that proves all that candidate claims. Its signers may differ.
@@ -117,16 +128,7 @@ func (t *chainTracker) fetchCommit(ctx context.Context, n *node, height types.He
 	if err != nil {
 		return nil, err
 	}
-	block, err := t.verifyBlock(ctx, n, &provenBlock{CommitProof: *commit, lightClient: t.lightClient})
-	if err != nil {
-		return nil, err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if height == 0 && block.GetHeight() == t.height {
-		t.heightTime = time.Now()
-	}
-	return block, nil
+	return t.verifyBlock(ctx, n, &provenBlock{CommitProof: *commit, lightClient: t.lightClient})
 }
 
 // getCommit returns the node's unverified commit of height, or its latest for 0.
@@ -149,6 +151,9 @@ func (t *chainTracker) verifyBlock(ctx context.Context, n *node, block *provenBl
 		if fork, isFork := errors.AsType[*ForkError](t.compareCutoff(ctx, n, block.GetHeight())); isFork {
 			return nil, fork
 		}
+	}
+	if err == nil {
+		err = t.linkFirstBlock(ctx, n, verified)
 	}
 	return verified, err
 }
@@ -200,6 +205,9 @@ func (t *chainTracker) verifyBlockOfOwnBranch(ctx context.Context, n *node, bloc
 	if block.supersededPaths, err = t.compareSavedBlocks(ctx, n, block.GetHeight()); err != nil {
 		return nil, err
 	}
+	if block.isOfProtocol4() || t.hasSeenProtocol4() {
+		block.supersededPaths = nil // A node can serve two branches, so only a history proof replaces a file.
+	}
 	t.verificationMutex.Lock()
 	defer t.verificationMutex.Unlock()
 	if known := t.findEquivalent(block); known != nil {
@@ -249,7 +257,5 @@ func (t *chainTracker) addBlock(block *provenBlock) {
 	if height >= t.height {
 		t.saved.scheduleSave(block, t.saveAndCompareBlock)
 	}
-	if height > t.height {
-		t.height, t.heightTime = height, time.Now()
-	}
+	t.height = max(t.height, height)
 }

@@ -18,7 +18,7 @@ import (
 func (n *fakeNode) GetHistoryProofs(_ context.Context, request *connect.Request[zuvarov1.GetHistoryProofsRequest],
 ) (*connect.Response[zuvarov1.GetHistoryProofsResponse], error) {
 	view, contextHeight, response := n.getView(), types.Height(request.Msg.GetContextHeight()), new(zuvarov1.GetHistoryProofsResponse)
-	if contextHeight > view.GetHeight()+1 {
+	if contextHeight > view.GetHeight()+1 || n.faults.Load().hidesHistory {
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
 	}
 	for _, height := range request.Msg.GetHeights() {

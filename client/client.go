@@ -30,6 +30,7 @@ type Client struct {
 	readKeys   []FirmKey
 	pool       *nodePool
 	chain      *chainTracker
+	blocks     blockSelector
 	witnesses  witnessTracker
 	linger     *lingerPolicy
 	dispatcher dispatcher
@@ -47,12 +48,7 @@ type Client struct {
 	startMonitor  sync.Once
 	forkDirectory string
 	fork          atomic.Pointer[ForkError]
-	// hasSeenProtocol3 says that a quorum has reported types.Protocol3.
-	hasSeenProtocol3 atomic.Bool
-	// A quorum has reported an earlier protocol for the blocks up to protocol2Height, and types.Protocol3 for those above
-	// protocol3StopHeight, unless that is 0.
-	protocol2Height, protocol3StopHeight atomic.Uint64
-	handleFork                           sync.Once
+	handleFork    sync.Once
 
 	// pendingRowCount rows have no result. activeRowCount of them are in the activeJobCount jobs that had no backlog.
 	pendingRowCount atomic.Int64
@@ -73,8 +69,6 @@ type firm struct {
 	trustedNodes []*node
 	checks       checkQueue
 	queue        *firmQueue
-	// protocolLookup has one unit, so that the receipts of one block share a lookup.
-	protocolLookup *semaphore.Weighted
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }
@@ -128,6 +122,10 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
 	c.chain.saved = loadSavedBlocks(c.lifetime, config.StateDirectory, c.chainID, c.options)
+	c.blocks = blockSelector{lifetime: c.lifetime, chain: c.chain, pool: c.pool}
+	if c.genesis.GetContextVersion() >= types.ContextVersion4 {
+		c.blocks.genesisBlock.hash = c.chainID
+	}
 	c.witnesses.client = c
 	c.stalls.pool, c.stalls.blockInterval = c.pool, parameters.GetBlockInterval()
 	c.initializeDispatcher()
@@ -161,7 +159,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		if err != nil {
 			return err
 		}
-		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences, protocolLookup: semaphore.NewWeighted(1)}
+		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
 		f.queue = newFirmQueue(&f.checks, &c.pool.uploadDeadline, len(keys))
 		f.checks.uploads = &f.queue.uploads

@@ -176,10 +176,8 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	switch code := getErrorCode(err); {
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
 		d.handOverToIndex(batch)
-	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.recordEarlyExpiry(a.node, batch):
-		d.replaceBatch(batch, batch.lastHeight-types.Height(d.genesis.Parameters.ReferenceWindow)+1)
 	case errors.Is(err, errBodyTooLarge) && len(batch.entries) > 1 && len(batch.data) > a.node.bodyLimit.getBytes():
-		d.replaceBatch(batch, 0)
+		d.replaceBatch(batch)
 	default:
 		delay := time.Duration(0)
 		if batch.failureCount > 0 {
@@ -209,27 +207,14 @@ func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 	d.rechecks = append(d.rechecks, batch.entries...)
 }
 
-// recordEarlyExpiry records that n calls batch expired within its window, as after the upgrade to protocol 3. It reports
-// whether a quorum has done so, and the client can sign the batch again.
-func (d *delivery) recordEarlyExpiry(n *node, batch *outgoingBatch) bool {
-	batch.expiringNodes = appendNodeOnce(batch.expiringNodes, n)
-	return !batch.entries[0].isCosigned() && d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.expiringNodes)
-}
-
-// replaceBatch checks and signs the entries of batch again, with a checked height of at least minHeight. If the refusal was false and
-// both batches are included, the rows of the second are duplicates.
-func (d *delivery) replaceBatch(batch *outgoingBatch, minHeight types.Height) {
+// replaceBatch checks and signs the entries of batch again, in smaller batches. If the refusal was false and both
+// copies of a row are included, the second is a duplicate.
+func (d *delivery) replaceBatch(batch *outgoingBatch) {
 	d.markDone(batch)
 	for _, e := range batch.entries {
 		e.isReplaceable, e.replacedRows = true, append(e.replacedRows, e.signedRows)
 	}
-	d.steps.Go(func() {
-		if err := d.verifyHeight(d.ctx, minHeight); err != nil {
-			d.failEntries(StatusUnknown, err, batch.entries...)
-		} else {
-			d.checkEntries(batch.entries)
-		}
-	})
+	d.rechecks = append(d.rechecks, batch.entries...)
 }
 
 func (d *delivery) markDone(batch *outgoingBatch) {
@@ -259,15 +244,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 	d.markDone(batch)
 	d.stalls.recordReceipts(a, &batch.getQueue().commits)
 	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
-	first := d.newResult(outcomes, 0)
-	if !batch.entries[0].needsProtocol(0, &first) {
-		d.rechecks = append(d.rechecks, d.finishBatch(batch, outcomes, claimsRepeat)...)
-		return
-	}
-	d.steps.Go(func() {
-		d.setProtocol2Height(d.ctx, batch.entries, first.Height)
-		d.checkLater(d.finishBatch(batch, outcomes, claimsRepeat), 0)
-	})
+	d.rechecks = append(d.rechecks, d.finishBatch(batch, outcomes, claimsRepeat)...)
 }
 
 // finishBatch reports the results in outcomes, and returns the entries of batch that need another reference check instead.
@@ -279,7 +256,7 @@ func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, c
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
 			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(j.genesis.Parameters.ReferenceWindow))
-			e.mayHaveExecuted, e.delayCause, rechecks = false, errTooManyLookalikes, append(rechecks, e)
+			e.delayCause, rechecks = errTooManyLookalikes, append(rechecks, e)
 			releaseWork(e)
 		} else {
 			results := e.newResults()

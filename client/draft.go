@@ -64,6 +64,7 @@ func (c *Client) CreateActionDraft(ctx context.Context, reference string, payloa
 }
 
 func (c *Client) createDraft(ctx context.Context, body *types.BatchBody) (*Draft, error) {
+	body.CheckedHash = c.chainID // Version 2 admits every valid row.
 	draft, err := newDraft(c.chainID, body.Encode())
 	if err != nil {
 		return nil, err
@@ -73,8 +74,16 @@ func (c *Client) createDraft(ctx context.Context, body *types.BatchBody) (*Draft
 	if err := c.fetchCurrentCommit(ctx, c.getEntryQuorum(c.newJointEntry(&jointBatch{body: *draft.body}))); err != nil {
 		return nil, err
 	}
-	draft.body.CheckedHeight = c.chain.getHeight()
-	return draft, nil
+	if err := c.verifyHeight(ctx, c.chain.saved.getHeight()); err != nil {
+		return nil, err
+	}
+	height := c.chain.getHeight()
+	checked, err := c.blocks.selectBlock(ctx, height, height)
+	if err != nil {
+		return nil, err
+	}
+	checked.applyTo(draft.body)
+	return newDraft(c.chainID, draft.body.Encode())
 }
 
 func newDraft(chainID types.Hash, encodedBody []byte) (*Draft, error) {
@@ -176,8 +185,11 @@ func (c *Client) SignDraft(ctx context.Context, draft *Draft, extraKeys ...*cryp
 func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody, keyBySigner map[int]*crypto.Ed25519PrivateKey) error {
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
-	if err := c.verifyHeight(ctx, body.CheckedHeight); err != nil {
+	if err := c.verifyHeight(ctx, max(body.CheckedHeight, c.chain.saved.getHeight())); err != nil {
 		return fmt.Errorf("verify the draft's checked height %d: %w", body.CheckedHeight, err)
+	}
+	if err := c.blocks.checkBlock(ctx, checkedBlock{height: body.CheckedHeight, hash: body.CheckedHash}); err != nil {
+		return fmt.Errorf("verify the draft's checked block: %w", err)
 	}
 	for index, ownRow := range c.newJointEntry(&jointBatch{body: *body}).rows {
 		signerIndex := 0
@@ -214,7 +226,8 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 }
 
 // SubmitDraft submits a fully signed draft, and waits for one result for each row, or one for an action.
-// Any firm may submit it, also again. The client cannot sign an expired draft again; it is refused.
+// Any firm may submit it, also again. The client cannot sign an expired draft again; it is refused, or
+// StatusUnknown for a client without a key of its firms, which cannot exclude an earlier execution.
 func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error) {
 	if missing := draft.GetMissingSigners(); len(missing) > 0 || draft.chainID != c.chainID {
 		return nil, fmt.Errorf("draft lacks %d of %d signatures, or is for another chain", len(missing), len(draft.body.Signers))
@@ -222,7 +235,7 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	data, hasOwnSignature := draft.body.Encode(), false
 	for index, signer := range draft.body.Signers {
 		signature := draft.signatures[index]
-		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer {
+		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer && !draft.body.HasCheckedHash() {
 			signature, hasOwnSignature = f.PrivateKey.SignRandomized(draft.getSigningBytes()), true
 		}
 		data = append(data, signature[:]...)
@@ -232,7 +245,6 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 		return nil, err
 	}
 	e := c.newJointEntry(&jointBatch{body: batch.BatchBody, signed: batch, hasOwnSignature: hasOwnSignature})
-	e.isNew = true // Each firm checked before it signed.
-	c.lookUpProtocol(ctx, e)
+	e.skipsCheck = true // Each firm checked before it signed.
 	return waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
 }

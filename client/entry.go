@@ -40,8 +40,8 @@ type entry struct {
 	deadline time.Time
 	work     int64
 
-	// isNew skips the reference check before the first sending of a draft, whose firms checked before they signed.
-	isNew bool
+	// skipsCheck omits the reference check before the first sending of a draft, whose firms checked before they signed.
+	skipsCheck bool
 	// requiredHeight is 0 before the first signing. Afterwards the index must cover it before an
 	// unused reference proves that the signed batch had no effect and can have none.
 	requiredHeight types.Height
@@ -50,15 +50,11 @@ type entry struct {
 	hasCurrentHeight bool
 	// isReplaceable allows another signing, but no refusal, before the index covers requiredHeight.
 	isReplaceable bool
-	// mayHaveExecuted says that no receipt of the latest signed batch arrived.
-	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
 	signingHeight types.Height
 	// signedRows locates the rows in the latest batch, and replacedRows in earlier ones that may still execute.
 	signedRows   signedRows
 	replacedRows []signedRows
-	// The salts of outcomes above protocol2Height are known to derive from their batch, as in types.Protocol3.
-	protocol2Height types.Height
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
 	// delayCause, if set, says why the entry waits for a later reference check.
@@ -83,11 +79,9 @@ type signedRows struct {
 type jointBatch struct {
 	body types.BatchBody
 	keys []*crypto.Ed25519PrivateKey
-	// protocol3Payload is Action.Protocol3Payload.
-	protocol3Payload []byte
 	// signed replaces keys in a batch that other processes co-signed.
 	signed *types.Batch
-	// hasOwnSignature says that signed differs from every other submission. Otherwise only the entry node can tell them apart.
+	// hasOwnSignature says that signed has version 1, and other salts than every other submission. Otherwise only the entry node can tell them apart.
 	hasOwnSignature bool
 }
 
@@ -177,12 +171,6 @@ func (e *entry) getExpectedOutcome(index int) types.Outcome {
 	return e.joint.body.GetRowOutcome(index)
 }
 
-// isProtocol3Outcome reports whether outcome is that of the entry's Action.Protocol3Payload.
-func (e *entry) isProtocol3Outcome(outcome *types.Outcome) bool {
-	return e.joint != nil && e.joint.protocol3Payload != nil && outcome.Action != nil &&
-		*outcome.Action == types.ActionSummary{Reference: e.joint.body.ActionReference, Hash: crypto.HashBytes(e.joint.protocol3Payload)}
-}
-
 // getLastUseHeight returns the highest height at which the latest check found a reference, or 0.
 func (e *entry) getLastUseHeight() (height types.Height) {
 	for index := range e.rows {
@@ -191,22 +179,12 @@ func (e *entry) getLastUseHeight() (height types.Height) {
 	return height
 }
 
-// isRepeat reports whether result, which has a receipt of the row at index, cannot stem from this entry's own sending.
-// Before types.Protocol3 only its height can show that.
+// isRepeat reports whether result, which has a receipt of the row at index, stems from another batch than the entry's own. Its salt shows that.
 func (e *entry) isRepeat(index int, result *Result) bool {
-	height, hasOwnSalt := result.Height, e.hasOwnSalt(index, result)
-	if !hasOwnSalt && height > e.protocol2Height {
-		return true
-	}
-	// The salt outweighs mayHaveExecuted, which a node can clear with the duplicate outcome of another batch.
-	return (!hasOwnSalt && !e.mayHaveExecuted) || height <= e.signingHeight || height > e.requiredHeight
-}
-
-func (e *entry) hasOwnSalt(index int, result *Result) bool {
 	hasSalt := func(rows signedRows) bool {
 		return rows.saltSeed != nil && rows.saltSeed.GetSalt(rows.firstRow+index) == result.GetOutcome().Salt
 	}
-	return hasSalt(e.signedRows) || slices.ContainsFunc(e.replacedRows, hasSalt)
+	return !hasSalt(e.signedRows) && !slices.ContainsFunc(e.replacedRows, hasSalt)
 }
 
 func (e *entry) hasUsedReference() bool {

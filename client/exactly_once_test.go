@@ -134,18 +134,6 @@ func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
 	}
 }
 
-func TestBatchThatAnUpgradeExpiresIsSignedAgainWithinItsWindow(t *testing.T) {
-	t.Parallel()
-	const window, minCheckedHeight = 1000, 5
-	f := newFixture(t, window)
-	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED}, minCheckedHeight: minCheckedHeight})
-	results := f.settle(f.newClient(0), newRow(0, "a", 1))
-	f.requireStatus(client.StatusSettled, results...)
-	if result := results[0]; result.Height <= minCheckedHeight || result.Height >= window || result.IsRepeat {
-		t.Errorf("result = %+v, expected a first execution above height %d and within the window", result, minCheckedHeight)
-	}
-}
-
 func TestIndexThatIsStaleOrHasAGapCausesNoSecondPayment(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string]nodeFaults{"stale": {frozenHeight: 1}, "gap": {firstIndexedHeight: 2 * shortWindow}} {
@@ -177,7 +165,7 @@ func TestUntrustedNodeIsNeverAskedAboutReferences(t *testing.T) {
 }
 
 func TestRowSignedAgainWithIdenticalBytesIsARepeat(t *testing.T) {
-	f := newFixture(t, longWindow)
+	f := newLegacyFixture(t, types.Protocol3) // A batch of version 2 has a nonce.
 	f.waitForBlocks(2)
 	// The only trusted index lags, so both submissions get one checked height.
 	f.setFaults(nodeFaults{frozenHeight: 1}, 0)

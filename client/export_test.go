@@ -5,7 +5,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // SetConvictedFirms changes the witness rule as the end of a survey does.
@@ -37,11 +36,6 @@ func (c *Client) SetHTTPClient(index int, httpClient *http.Client) {
 	n.Ledger = zuvarov1connect.NewLedgerServiceClient(httpClient, n.URL)
 	n.Chain = zuvarov1connect.NewChainServiceClient(httpClient, n.URL)
 	n.Evidence = zuvarov1connect.NewEvidenceServiceClient(httpClient, n.URL)
-}
-
-// FindProtocol3Stop runs the protocol lookup for a receipt of height.
-func (c *Client) FindProtocol3Stop(firmName string, height types.Height) types.Height {
-	return (&job{Client: c}).findProtocol3Stop(c.lifetime, c.firms[firmName], height)
 }
 
 // EndLinger is Flush without the wait.

@@ -83,7 +83,7 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 
 // newBranch returns a fork from the first block, with forged validators from the second epoch on.
 func (f *fixture) newBranch(height types.Height) *proofchain.Chain {
-	branch := proofchain.New(f.chain.Genesis.Parameters, defaultGenesisPowers...)
+	branch := proofchain.NewWithProtocol(types.Protocol4, f.chain.Genesis.Parameters, defaultGenesisPowers...)
 	branch.NextValidators = proofchain.NewValidatorSet(8, 1)
 	branch.AppendBlock(proofchain.NewOutcome("forged", 1))
 	branch.AppendEmptyBlocks(height)

@@ -50,14 +50,18 @@ func newWeightedChain(t testing.TB, referenceWindow uint64, genesisPowers, later
 	for _, override := range overrides {
 		override(&parameters)
 	}
-	f := &fakeChain{chain: proofchain.New(parameters, genesisPowers...), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
+	return startFakeChain(t, types.Protocol4, parameters, genesisPowers, laterPowers)
+}
+
+func startFakeChain(t testing.TB, protocol types.ProtocolVersion, parameters types.Parameters, genesisPowers, laterPowers []types.Power) *fakeChain {
+	f := &fakeChain{chain: proofchain.NewWithProtocol(protocol, parameters, genesisPowers...), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
 	f.chain.NextValidators = proofchain.NewValidatorSet(proofchain.FirmCount, laterPowers...)
 	f.chain.KeepsSalts = true
 	f.chain.AppendBlock()
 	var producer sync.WaitGroup
 	producer.Go(func() {
 		for t.Context().Err() == nil {
-			time.Sleep(fakeBlockInterval)
+			time.Sleep(parameters.GetBlockInterval())
 			f.update(f.commitBlock)
 		}
 	})
@@ -101,13 +105,28 @@ func (f *fakeChain) commitBlock() {
 	var outcomes []types.Outcome
 	height := f.chain.GetHeight() + 1
 	for _, batch := range f.pool {
-		if _, isIncluded := f.positions[batch.ID]; !isIncluded && !f.isCensoring && batch.IsInWindow(height, f.chain.Genesis.Parameters.ReferenceWindow) {
+		if _, isIncluded := f.positions[batch.ID]; !isIncluded && !f.isCensoring && f.hasCheckedBlock(batch) && batch.IsInWindow(height, f.chain.Genesis.Parameters.ReferenceWindow) {
 			f.positions[batch.ID] = types.Position{Height: height, Index: uint32(len(outcomes))}
 			outcomes = append(outcomes, f.executeBatch(batch)...)
 		}
 	}
 	f.pool = nil
 	f.chain.AppendBlock(outcomes...)
+}
+
+// hasCheckedBlock requires version 2 exactly if the checked block is of protocol 4, which is stricter than the chain.
+func (f *fakeChain) hasCheckedBlock(batch *types.Batch) bool {
+	version, hash := f.chain.Genesis.GetContextVersion(), f.chain.ID
+	if batch.CheckedHeight > f.chain.GetHeight() {
+		return false
+	} else if batch.CheckedHeight > 0 {
+		header := &f.chain.Blocks[batch.CheckedHeight-1].Header
+		version, hash = header.Context.Version, header.GetHash()
+	}
+	if version < types.ContextVersion4 {
+		return !batch.HasCheckedHash()
+	}
+	return batch.CheckedHash == hash
 }
 
 func getLeaves(batch *types.Batch) (leaves []types.Outcome) {

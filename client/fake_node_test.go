@@ -40,8 +40,6 @@ type nodeFaults struct {
 	refusedFirm *types.FirmID
 	// refusedReference, if set, limits refusal to the batches that have it.
 	refusedReference string
-	// minCheckedHeight, if set, limits refusal to the batches with a lower checked height.
-	minCheckedHeight types.Height
 	// windowWork, if set, is the window of every firm.
 	windowWork uint64
 	// maxBodyBytes, if set, is the limit of a proxy before the node.
@@ -71,10 +69,10 @@ type nodeFaults struct {
 	evidence []*zuvarov1.EvidenceCase
 	// listEvidence, if set, gives the answer to each ListEvidence.
 	listEvidence func(context.Context) []*zuvarov1.EvidenceCase
-	// stopHeight, if set, is that of the upgrade to protocol 3. The node reports protocol 2 until it has a later block.
-	stopHeight types.Height
-	// stopUpgrade, if set, replaces the name of that upgrade.
-	stopUpgrade string
+	// hidesHistory fails every GetHistoryProofs.
+	hidesHistory bool
+	// disguise, if set, gives the commits of its last two heights.
+	disguise *proofchain.Chain
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }
@@ -102,6 +100,12 @@ type fakeNode struct {
 }
 
 func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
+	n := newUnstartedNode(t, chain)
+	n.server.Start()
+	return n
+}
+
+func newUnstartedNode(t testing.TB, chain *fakeChain) *fakeNode {
 	n, mux := &fakeNode{fakeChain: chain}, http.NewServeMux()
 	n.faults.Store(new(nodeFaults))
 	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(n))
@@ -129,8 +133,7 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 			_ = connection.Close()
 		}
 	}
-	n.server.Start()
-	t.Cleanup(func() { _ = n.server.Config.Close() })
+	t.Cleanup(func() { _, _ = n.server.Config.Close(), n.server.Listener.Close() })
 	return n
 }
 
@@ -185,7 +188,6 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
 		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm) &&
-			(faults.minCheckedHeight == 0 || batch.CheckedHeight < faults.minCheckedHeight) &&
 			(faults.refusedReference == "" || slices.ContainsFunc(batch.Transfers, func(row types.Transfer) bool { return row.Reference == faults.refusedReference }))
 		if request.Msg.GetCheckedRule() == types.ReferenceRule {
 			n.checkedBatchCount.Add(1)
@@ -233,10 +235,6 @@ func (n *fakeNode) takeResults(pending map[uint32]*types.Batch) *zuvarov1.Submit
 			response.Blocks = append(response.Blocks, newConfirmedBlock(block))
 			result.Outcomes = &zuvarov1.BatchOutcomes{FirstPosition: newPosition(position), Proof: proveRange(block, position.Index, rowCount)}
 			for _, leaf := range block.Outcomes[position.Index:][:rowCount] {
-				var uses []types.Position
-				if n.update(func() { uses = n.uses[getReferenceKey(leaf)] }); leaf.Status == types.StatusDuplicateReference && len(uses) > 0 {
-					response.Blocks = append(response.Blocks, newConfirmedBlock(view.Blocks[uses[0].Height-1]))
-				}
 				if n.faults.Load().falsifiesStatuses {
 					leaf.Status = types.StatusSettled
 				}
@@ -273,9 +271,6 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 	}
 	covered := &zuvarov1.HeightRange{FirstHeight: max(n.faults.Load().firstIndexedHeight, 1), LastHeight: uint64(view.GetHeight())}
 	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered, ReferenceRule: types.ReferenceRule, Protocol: uint32(types.Protocol3)}
-	if view.GetHeight() <= n.faults.Load().stopHeight {
-		response.Protocol = uint32(types.Protocol2)
-	}
 	if n.faults.Load().hidesUses {
 		return connect.NewResponse(response), nil
 	}
@@ -366,6 +361,9 @@ func (n *fakeNode) GetCommit(_ context.Context, request *connect.Request[zuvarov
 	}
 	if height == 0 {
 		height = view.GetHeight()
+	}
+	if disguise := n.faults.Load().disguise; disguise != nil && height <= disguise.GetHeight() && height+1 >= disguise.GetHeight() {
+		view = disguise
 	}
 	return connect.NewResponse(&zuvarov1.GetCommitResponse{Commit: view.Blocks[height-1].CommitProof.AppendTo(nil)}), nil
 }

@@ -313,11 +313,10 @@ func TestStaleCommitOfOneFirmDoesNotExpireADraft(t *testing.T) {
 }
 
 // The fake nodes admit every batch, as a faulty entry node does.
-func TestRowThatIsDeclaredNewIsCheckedToo(t *testing.T) {
+func TestRowIsCheckedEvenIfEntryNodesAdmitEverything(t *testing.T) {
 	f := newFixture(t, shortWindow)
 	row := newRow(0, "paid", 1)
 	first := f.settleBeforeWindow(row)
-	row.IsNew = true
 	f.requireSamePositions(first, f.settle(f.newClient(0), row))
 	row.Transfer.Amount++
 	result := f.settle(f.newClient(0), row)[0]

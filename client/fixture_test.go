@@ -156,3 +156,10 @@ func (f *fixture) getSubmissionCount() (count int64) {
 	}
 	return count
 }
+
+// newLegacyFixture is newFixture for a chain that starts in an earlier protocol.
+func newLegacyFixture(t *testing.T, protocol types.ProtocolVersion) *fixture {
+	parameters := types.NewDefaultParameters()
+	parameters.BlockIntervalMs, parameters.ReferenceWindow = uint64(fakeBlockInterval.Milliseconds()), longWindow
+	return newFixtureOn(t, startFakeChain(t, protocol, parameters, defaultGenesisPowers, defaultGenesisPowers))
+}

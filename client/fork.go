@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ type ForkError struct {
 }
 
 func (e *ForkError) Error() string {
-	text := fmt.Sprintf("the chain has forked at height %d (%s, %d validators named)", e.Verdict.Height, e.Verdict.Class, len(e.Verdict.Culprits))
+	text := fmt.Sprintf("the chain has forked at height %d (%s, %d validators named)", e.Verdict.Height, cmp.Or(string(e.Verdict.Class), string(e.Verdict.Result)), len(e.Verdict.Culprits))
 	switch {
 	case e.SaveErr != nil:
 		return fmt.Sprintf("%s; saving the proof failed: %v", text, e.SaveErr)
@@ -165,7 +166,9 @@ func newForkError(first, second *provenBlock) *ForkError {
 	}
 	file, verdict := verify.CompareBranches(firstBranch, secondBranch)
 	if file == nil {
-		return &ForkError{Verdict: verdict, SaveErr: errors.New(verdict.Reason)}
+		// Only a history proof has shown the fork.
+		verdict.Result, verdict.IsFork, verdict.Height = verify.ForkUnattributed, true, min(first.GetHeight(), second.GetHeight())
+		return &ForkError{Verdict: verdict, SaveErr: errors.New("no node has sent the conflicting commit of that height")}
 	}
 	return &ForkError{Verdict: verdict, Evidence: file.Encode()}
 }

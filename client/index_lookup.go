@@ -81,7 +81,7 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 				}
 			})
 		}
-		return c.recordProtocol(tally) && isComplete
+		return isComplete
 	})
 	if err != nil {
 		proofs.Wait()
@@ -183,7 +183,6 @@ func (c *Client) askIndexInParts(ctx context.Context, n *node, f *firm, transfer
 			return nil, err
 		}
 		merged.firstUses, merged.coveredHeight = append(merged.firstUses, answer.firstUses...), min(merged.coveredHeight, answer.coveredHeight)
-		merged.isProtocol3 = answer.isProtocol3
 	}
 	return merged, nil
 }
@@ -215,12 +214,16 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, transfers []typ
 			"index covers heights %d to %d, expected 1 to at least %d", covered.GetFirstHeight(), covered.GetLastHeight(), message.GetMinHeight())}
 	}
 	answer := &indexAnswer{firstUses: make([]types.Position, len(message.GetReferences())), coveredHeight: types.Height(covered.GetLastHeight())}
-	answer.isProtocol3 = response.Msg.GetProtocol() >= uint32(types.Protocol3)
 	for _, used := range response.Msg.GetUsedReferences() {
 		if int(used.GetReferenceIndex()) >= len(answer.firstUses) || used.GetPosition().GetHeight() == 0 {
 			return nil, fmt.Errorf("%w: used reference %d of %d has position %v", verify.ErrInvalid, used.GetReferenceIndex(), len(answer.firstUses), used.GetPosition())
 		}
 		answer.firstUses[used.GetReferenceIndex()] = parsePosition(used.GetPosition())
+	}
+	// A receipt of an earlier protocol does not show its batch, so the client only looks up repeats there.
+	if protocol := response.Msg.GetProtocol(); protocol < uint32(types.Protocol3) && slices.Contains(answer.firstUses, types.Position{}) {
+		return nil, &NodeError{URL: n.URL, Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: fmt.Sprintf(
+			"the chain runs protocol %d, expected at least %d; with release 0.4.0, vote for --stop-for-upgrade protocol-3=HEIGHT and pass that stop", protocol, types.Protocol3)}
 	}
 	return answer, nil
 }

@@ -57,12 +57,12 @@ type firmCheck struct {
 // planChecks groups the rows by firm. It also returns the entries that need no check.
 func (j *job) planChecks(entries []*entry) (checks []*firmCheck, unchecked []*entry) {
 	openChecks := map[*firm]*firmCheck{}
-	verifiedHeight := j.chain.getHeight()
+	verifiedHeight := max(j.chain.getHeight(), j.chain.saved.getHeight())
 	for _, e := range entries {
 		e.pendingCheckCount, e.coveredHeight = 0, noHeightLimit
 		for index := range e.rows {
 			row := &e.rows[index]
-			if e.isNew || row.firm == nil {
+			if e.skipsCheck || row.firm == nil {
 				continue
 			}
 			check := openChecks[row.firm]
@@ -137,7 +137,7 @@ func (j *job) routeEntries(entries []*entry) {
 			// An earlier submission of the row may have executed, or may still.
 			j.failEntries(StatusUnknown, e.checkErr, e)
 		case e.hasUndecidedRow():
-			undecided = append(undecided, e)
+			e.delayCause, undecided = ErrNoQuorum, append(undecided, e)
 		case e.hasUsedReference() && e.coveredHeight < e.getLastUseHeight():
 			// The index of another firm of the group has not reached the block that may hold its rows too.
 			undecided = append(undecided, e)
@@ -151,6 +151,9 @@ func (j *job) routeEntries(entries []*entry) {
 			undecided = append(undecided, e)
 		case e.refusal != nil:
 			j.failEntries(StatusRefused, e.refusal, e)
+		case e.coveredHeight < j.chain.saved.getHeight():
+			e.delayCause = fmt.Errorf("the indexes end at height %d, below block %d in state_directory; they lag, or are on another branch", e.coveredHeight, j.chain.saved.getHeight())
+			e.currentHeight, undecided = max(e.currentHeight, j.chain.saved.getHeight()), append(undecided, e)
 		default:
 			if err := e.checkReferenceDamage(); err != nil {
 				j.failEntries(StatusRefused, err, e)

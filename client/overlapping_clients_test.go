@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -37,7 +38,6 @@ func TestOneOfTwoOverlappingSubmissionsIsARepeat(t *testing.T) {
 
 // misreportProtocol leaves firm 0 without its own index, and makes the fastest other firm report falseProtocol.
 func (f *fixture) misreportProtocol(protocol, falseProtocol types.ProtocolVersion) {
-	f.update(func() { f.chain.KeepsSalts = protocol >= types.Protocol3 })
 	reportProtocol := func(reported types.ProtocolVersion) func(*zuvarov1.CheckReferencesResponse) {
 		return func(response *zuvarov1.CheckReferencesResponse) { response.Protocol = uint32(reported) }
 	}
@@ -52,11 +52,13 @@ func TestOneFirmCannotHideProtocol3FromOverlappingSubmissions(t *testing.T) {
 	f.checkOverlappingSubmissions()
 }
 
-func TestOneFirmCannotMakeARowOfProtocol2ARepeat(t *testing.T) {
-	f := newFixture(t, longWindow)
+// A receipt of protocol 2 does not show its batch, so every payment would read as a repeat.
+func TestOneFirmCannotMakeTheClientPayInProtocol2(t *testing.T) {
+	t.Parallel()
+	f := newLegacyFixture(t, types.Protocol2)
 	f.misreportProtocol(types.Protocol2, types.Protocol3)
-	if result := f.settle(f.newClient(0), newRow(0, "row", 1))[0]; result.Status != client.StatusSettled || result.IsRepeat {
-		t.Errorf("the row is %s with IsRepeat = %t, expected a first settlement", result.Status, result.IsRepeat)
+	if result := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: time.Second}), newRow(0, "row", 1))[0]; !errors.Is(result.Err, client.ErrNotSent) {
+		t.Errorf("the row is %s with the error %v, expected that it was not sent", result.Status, result.Err)
 	}
 }
 

@@ -52,7 +52,7 @@ func TestRowsOfAPostKeepAReferenceCheckWithinItsLimit(t *testing.T) {
 
 func TestRepeatedPostOfProtocol1HasTheStatusOfItsGroup(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, longWindow)
+	f := newLegacyFixture(t, types.Protocol1)
 	post := &action.PostGroup{Deadline: 1, Rows: []action.GroupRow{{Debit: 1, Credit: 0, Amount: 7, Asset: newRow(0, "", 1).Transfer.Asset}}}
 	c, postHash := f.newClient(0), crypto.HashBytes(chaintest.Must(action.Encode(post)))
 	for _, status := range []types.Status{types.StatusApplied, types.StatusExpired, types.StatusSettled} {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -154,14 +153,11 @@ func demoteRefusal(err error) error {
 	return err
 }
 
-// chooseCheckedHeight returns a recent verified height that is at most coveredHeight.
-func (c *Client) chooseCheckedHeight(ctx context.Context, coveredHeight types.Height) (types.Height, error) {
-	var err error
-	slack := c.getHeightSlack()
-	if coveredHeight != noHeightLimit {
-		err = c.verifyHeight(ctx, coveredHeight-min(coveredHeight, slack))
-	} else if c.chain.getHeightAge() > time.Duration(slack)*c.genesis.Parameters.GetBlockInterval() {
-		err = c.fetchLatestCommit(ctx, c.chain.getHeight())
+// chooseCheckedBlock returns a recent verified block up to coveredHeight, which must not be below the saved blocks.
+func (c *Client) chooseCheckedBlock(ctx context.Context, coveredHeight types.Height) (checkedBlock, error) {
+	minHeight := max(coveredHeight-min(coveredHeight, c.getHeightSlack()), c.chain.saved.getHeight())
+	if err := c.verifyHeight(ctx, minHeight); err != nil {
+		return checkedBlock{}, err
 	}
-	return min(coveredHeight, c.chain.getHeight()), err
+	return c.blocks.selectBlock(ctx, minHeight, min(coveredHeight, c.chain.getHeight()))
 }

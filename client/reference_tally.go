@@ -16,8 +16,6 @@ type indexAnswer struct {
 	coveredHeight types.Height
 	// isUndecided marks the references with neither a quorum nor a receipt. It is nil if there are none.
 	isUndecided []bool
-	// isProtocol3 is the claim of one index that the next block is of types.Protocol3 or later.
-	isProtocol3 bool
 }
 
 // getRange returns the answer for count references from offset.

@@ -42,17 +42,16 @@ func (j *job) resolveUsedReferences(entries []*entry) {
 			final = append(final, e)
 		}
 	}
-	j.finishUsedEntries(ctx, firstResults, final...)
+	j.finishUsedEntries(firstResults, final...)
 	for _, e := range interim {
 		if j.resolveInterimResults(ctx, e, firstResults) {
 			timeout.Reset(j.options.Timeout)
 		}
-		j.finishUsedEntries(ctx, firstResults, e)
+		j.finishUsedEntries(firstResults, e)
 	}
 }
 
-func (j *job) finishUsedEntries(ctx context.Context, firstResults map[*row]Result, entries ...*entry) {
-	j.resolveProtocols(ctx, entries, firstResults)
+func (j *job) finishUsedEntries(firstResults map[*row]Result, entries ...*entry) {
 	for _, e := range entries {
 		j.finishEntry(e, e.compareWithFirstResults(firstResults))
 	}
@@ -159,8 +158,6 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			expected, paid := e.getExpectedOutcome(index), row.getPaidTransfer(first.GetOutcome())
 			if expected.Action == nil {
 				expected.Transfer = paid
-			} else if e.isProtocol3Outcome(first.GetOutcome()) {
-				expected.Action = first.GetOutcome().Action
 			}
 			field := expected.FindDifferingField(first.GetOutcome())
 			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}

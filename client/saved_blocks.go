@@ -25,7 +25,8 @@ const (
 	// of its branch, and the SHA-256 of all that precedes it.
 	blockFileVersion = 1
 	blockFileSuffix  = ".block"
-	// maxSavedBlocks bounds the block files that a run compares. It deletes the lower ones.
+	// maxSavedBlocks bounds the block files that a run compares. It keeps the highest and the lowest ones,
+	// so that the blocks of another branch cannot evict that of a payment.
 	maxSavedBlocks = 8
 	// maxBlocksPerSave keeps one save from evicting all earlier files.
 	maxBlocksPerSave = maxSavedBlocks / 2
@@ -115,15 +116,16 @@ func loadSavedBlocks(lifetime context.Context, directory string, chainID types.H
 				isComplete = false
 			} else if err != nil {
 				saved.readErr = cmp.Or(saved.readErr, saved.reportError(err))
-			} else if block, err := decodeBlockFile(data); err == nil && len(saved.loaded) < maxSavedBlocks {
+			} else if block, err := decodeBlockFile(data); err == nil {
 				block.path, saved.loaded = path, append(saved.loaded, block)
 			} else {
-				if err != nil {
-					options.Logger.Warn("deleting a damaged block file; the client cannot compare nodes with its block to detect a fork", "path", path, "error", err)
-				}
+				options.Logger.Warn("deleting a damaged block file; the client cannot compare nodes with its block to detect a fork", "path", path, "error", err)
 				_ = os.Remove(path)
 			}
 		}
+	}
+	for ; len(saved.loaded) > maxSavedBlocks; saved.loaded = slices.Delete(saved.loaded, 1, 2) {
+		_ = os.Remove(saved.loaded[1].path)
 	}
 	return saved
 }
@@ -202,6 +204,33 @@ func (s *savedBlocks) scheduleSave(block *provenBlock, save func()) {
 	s.unsaved = retained
 }
 
+// getHeight returns the highest height that an earlier run saved, or 0.
+func (s *savedBlocks) getHeight() types.Height {
+	if len(s.loaded) == 0 {
+		return 0
+	}
+	return s.loaded[0].GetHeight()
+}
+
+// replaceLoadedFiles deletes the files below descendant, which descends from them all, after saving it.
+func (s *savedBlocks) replaceLoadedFiles(descendant *provenBlock) {
+	block := *descendant
+	block.supersededPaths = nil
+	for _, saved := range s.loaded {
+		if saved.GetHeight() < block.GetHeight() {
+			block.supersededPaths = append(block.supersededPaths, saved.path)
+		}
+	}
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	s.mutex.Lock()
+	isClosed := s.isClosed
+	s.mutex.Unlock()
+	if len(block.supersededPaths) > 0 && !isClosed {
+		s.saveBlockFile(&block)
+	}
+}
+
 // closeFiles saves the scheduled blocks. No file is written afterwards.
 func (s *savedBlocks) closeFiles() {
 	s.mutex.Lock()
@@ -212,8 +241,8 @@ func (s *savedBlocks) closeFiles() {
 	s.saveScheduledBlocks()
 }
 
-// saveScheduledBlocks returns the lower blocks whose files remain, because only source can tell whether the highest block extends them.
-func (s *savedBlocks) saveScheduledBlocks() (lowerBlocks []*savedBlock, source *node) {
+// saveScheduledBlocks returns the lower blocks whose files remain, because only a node can show that highest extends them.
+func (s *savedBlocks) saveScheduledBlocks() (lowerBlocks []*savedBlock, highest *provenBlock) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	s.mutex.Lock()
@@ -225,10 +254,14 @@ func (s *savedBlocks) saveScheduledBlocks() (lowerBlocks []*savedBlock, source *
 	}
 	for _, block := range blocks {
 		if previous := s.saveBlockFile(block); previous != nil {
-			lowerBlocks, source = append(lowerBlocks, previous), block.source
+			lowerBlocks = append(lowerBlocks, previous)
 		}
+		highest = block
 	}
-	return lowerBlocks, source
+	if !s.isWritable.Load() {
+		return nil, nil
+	}
+	return lowerBlocks, highest
 }
 
 // saveBlockFile requires fileMutex. It returns the previous block of this run if its file remains.
@@ -251,9 +284,14 @@ func (s *savedBlocks) saveBlockFile(block *provenBlock) (previous *savedBlock) {
 			_ = os.Remove(superseded)
 		}
 	}
+	if slices.ContainsFunc(s.written, func(written *savedBlock) bool { return written.path == path }) {
+		return nil
+	}
 	if count := len(s.written); count > 0 {
-		if previous = s.written[count-1]; previous.path == path {
-			return nil
+		if previous = s.written[count-1]; block.GetHeight() < previous.GetHeight() {
+			lower := &savedBlock{provenBlock: *block, path: path}
+			s.written = slices.Insert(s.written, count-1, lower)
+			return lower
 		}
 		if block.GetHeight() <= previous.GetHeight()+1 && !previous.isContradictedBy(block) {
 			s.deleteWrittenFile(previous)
@@ -261,7 +299,7 @@ func (s *savedBlocks) saveBlockFile(block *provenBlock) (previous *savedBlock) {
 		}
 	}
 	if s.written = append(s.written, &savedBlock{provenBlock: *block, path: path}); len(s.written) > maxSavedBlocks {
-		s.deleteWrittenFile(s.written[0])
+		s.deleteWrittenFile(s.written[maxSavedBlocks-1])
 	}
 	return previous
 }
@@ -274,31 +312,36 @@ func (s *savedBlocks) deleteWrittenFile(block *savedBlock) {
 
 // saveAndCompareBlock saves the scheduled blocks, and compares the lower ones with the source of the highest.
 func (t *chainTracker) saveAndCompareBlock() {
-	lowerBlocks, source := t.saved.saveScheduledBlocks()
+	lowerBlocks, highest := t.saved.saveScheduledBlocks()
 	for _, previous := range lowerBlocks {
-		t.compareWrittenBlock(previous, source)
+		if t.isExtendedBy(previous, highest) {
+			t.saved.fileMutex.Lock()
+			t.saved.deleteWrittenFile(previous)
+			t.saved.fileMutex.Unlock()
+		}
 	}
 }
 
-// compareWrittenBlock deletes the file of previous if source has that block. If source does not answer, the next run compares the file.
-func (t *chainTracker) compareWrittenBlock(previous *savedBlock, source *node) {
+// isExtendedBy reports whether the source of highest shows that it extends previous. Otherwise the next run compares the file.
+func (t *chainTracker) isExtendedBy(previous *savedBlock, highest *provenBlock) bool {
 	ctx, cancel := context.WithTimeout(t.saved.lifetime, witnessTimeout)
 	defer cancel()
+	if t.hasSeenProtocol4() {
+		return t.verifyBranch(ctx, highest.source, []*provenBlock{&previous.provenBlock, highest}) == nil
+	}
 	for height := previous.GetHeight(); height <= previous.getLastHeight(); height++ {
-		commit, err := source.getCommit(ctx, height)
+		commit, err := highest.source.getCommit(ctx, height)
 		if err != nil {
-			return
+			return false
 		}
 		if previous.isContradictedBy(&provenBlock{CommitProof: *commit}) {
-			if other, err := t.verifyCommitOfOtherBranch(ctx, source, commit); err == nil {
+			if other, err := t.verifyCommitOfOtherBranch(ctx, highest.source, commit); err == nil {
 				_ = t.stopAtFork(&previous.provenBlock, other) // Every call returns the error.
 			}
-			return
+			return false
 		}
 	}
-	t.saved.fileMutex.Lock()
-	defer t.saved.fileMutex.Unlock()
-	t.saved.deleteWrittenFile(previous)
+	return true
 }
 
 // requestCommit starts the request for the commit of height, or the latest for 0, unless n has been asked. It
@@ -373,13 +416,24 @@ func (s *savedBlocks) findConflict(anchor *verify.Anchor, block *provenBlock) *p
 		if !saved.isContradictedBy(block) {
 			continue
 		}
-		known := saved.provenBlock
-		var err error
-		if known.lightClient, err = anchor.FollowEpochProofs(saved.epochProofs); err == nil && known.verifyCertificates() == nil {
-			return &known
+		if known, err := s.verifyBlock(anchor, &saved.provenBlock); err == nil {
+			return known
 		}
 	}
 	return nil
+}
+
+// verifyBlock returns a verified copy of block if an earlier run saved it, and otherwise block.
+func (s *savedBlocks) verifyBlock(anchor *verify.Anchor, block *provenBlock) (_ *provenBlock, err error) {
+	index := slices.IndexFunc(s.loaded, func(saved *savedBlock) bool { return &saved.provenBlock == block })
+	if index < 0 {
+		return block, nil
+	}
+	verified := *block
+	if verified.lightClient, err = anchor.FollowEpochProofs(s.loaded[index].epochProofs); err != nil {
+		return nil, err
+	}
+	return &verified, verified.verifyCertificates()
 }
 
 // compareSavedBlocks compares the chain of n, which claims to have height, with the blocks of earlier runs. It returns the

@@ -21,6 +21,7 @@ func TestUseBetweenCheckAndAdmissionRefusesNoOtherRowOfTheBatch(t *testing.T) {
 	signer, _ := c.GetSigner(rows[1].Firm)
 	f.update(func() {
 		body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: f.chain.GetHeight(), Signers: []types.Signer{signer}, Transfers: []types.Transfer{rows[1].Transfer}}
+		body.CheckedHash = f.chain.Blocks[body.CheckedHeight-1].Header.GetHash()
 		batch, err := body.Sign(f.chain.ID, f.newConfig(0).Keys[0].PrivateKey)
 		if f.pool = append(f.pool, batch); err != nil {
 			t.Error(err)

@@ -36,7 +36,7 @@ func TestSavedEpochProofsOfAnotherBranchShowAFork(t *testing.T) {
 		f.readConcurrently(f.openClient(config, client.Options{}))
 		branch := f.newBranch(test.height)
 		if !test.isCertified {
-			branch = proofchain.New(f.chain.Genesis.Parameters, 1)
+			branch = proofchain.NewWithProtocol(types.Protocol4, f.chain.Genesis.Parameters, 1)
 			branch.AppendEmptyBlocks(test.height)
 		}
 		f.setFaults(nodeFaults{branch: branch})

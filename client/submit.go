@@ -16,8 +16,6 @@ type Transfer struct {
 	// IsReferenceOriginal declares that no spreadsheet has changed the reference. Without it, an unused reference is
 	// refused if it has the form of a damaged one, such as 15-Mar or a rounded number. One with an exponent always is.
 	IsReferenceOriginal bool
-	// Deprecated: IsNew is ignored. Every reference is checked, because a faulty entry node can execute an unchecked one again.
-	IsNew bool
 }
 
 // Action is an administrative action, such as a governance vote.
@@ -25,10 +23,7 @@ type Action struct {
 	// Reference belongs to the firm of the first signer, whose key the client's config must hold.
 	Reference string
 	Payload   []byte
-	// Protocol3Payload, if set, replaces Payload in each batch that is signed once the chain runs types.Protocol3.
-	// A first use of the reference with either payload is a repeat.
-	Protocol3Payload []byte
-	Signers          []FirmKey
+	Signers   []FirmKey
 }
 
 // Submit queues one transfer, or an atomic group of 2 to 16. It blocks only while Options.MaxPending
@@ -69,13 +64,6 @@ func (c *Client) SubmitAction(ctx context.Context, action Action) (Result, error
 		return Result{}, err
 	}
 	joint.body = *body
-	if len(action.Protocol3Payload) > 0 {
-		body.Action = action.Protocol3Payload
-		if body, err = types.DecodeBatchBody(body.Encode()); err != nil {
-			return Result{}, err
-		}
-		joint.protocol3Payload = body.Action
-	}
 	e := c.newJointEntry(joint)
 	if e.rows[0].firm == nil {
 		return Result{}, errors.New("the client has no key with which to check the reference of the action's first signer")
