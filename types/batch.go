@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -69,8 +68,6 @@ type Batch struct {
 	Attestations []Attestation
 
 	attestationByteCount int
-	// rowForms is the cache of GetRowForms.
-	rowForms atomic.Pointer[[][2]string]
 }
 
 // Encode returns the canonical encoding of the body.

@@ -25,8 +25,6 @@ type ReferenceQuery struct {
 	Reference string
 	// Terms is Transfer.GetTerms or ActionTerms. Zero asks only for the identical reference.
 	Terms uint64
-	// IgnoresIdentical makes a node's index find only other spellings. No message carries it.
-	IgnoresIdentical bool
 }
 
 // GetTerms returns the XXH64 of the debit account, the credit account and the amount, each as 8 big-endian bytes,

@@ -12,11 +12,6 @@ import (
 // protocol or of the validators can cause it for a batch that has passed before.
 var ErrUnattested = errors.New("batch lacks valid attestations of its references")
 
-// CheckAttestations is CheckAttesters for a batch that carries its own attestations.
-func (s *State) CheckAttestations(batch *types.Batch) error {
-	return s.CheckAttesters(batch.AsLegacyBundle())
-}
-
 // CheckAttesters reports whether the entry node and the attestations of bundle make the next block invalid. It checks no
 // signature. See journal/unchecked-client-double-payment.md.
 func (s *State) CheckAttesters(bundle *types.Bundle) error {
@@ -41,12 +36,8 @@ func (s *State) CheckAttesters(bundle *types.Bundle) error {
 	return nil
 }
 
-// ListAttestedFirms returns the firms for which batch needs attestations from types.Protocol3 on: those of its rows, and the poster
+// listAttestedFirms returns the firms for which batch needs attestations from types.Protocol3 on: those of its rows, and the poster
 // of the group that ledger.Directory.FindUncheckedGroup returns.
-func (s *State) ListAttestedFirms(batch *types.Batch) []types.FirmID {
-	return s.head.Load().listAttestedFirms(batch)
-}
-
 func (h *head) listAttestedFirms(batch *types.Batch) []types.FirmID {
 	firms := batch.ListRowFirms()
 	if h.view.Protocol >= types.Protocol4 { // The upgrade has expired the unchecked groups.

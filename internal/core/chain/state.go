@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -29,8 +30,6 @@ var (
 	ErrBatchCommitted = errors.New("batch is already committed")
 	// ErrUnsupportedRow means that a row has types.RowOptions. The ledger has no rule for them, and must not ignore a condition.
 	ErrUnsupportedRow = errors.New("the ledger does not execute optional row fields")
-	// ErrUndetectedLookalike means that a row is a lookalike of a used reference, and that execution would pay it.
-	ErrUndetectedLookalike = errors.New("a row has a lookalike of a used reference for the same payment")
 )
 
 // State is the state after the last committed block. All methods are safe for concurrent use.
@@ -41,7 +40,6 @@ type State struct {
 	ledger *ledger.Ledger
 	head   atomic.Pointer[head]
 
-	extendedUses extendedUses
 	// postedRowsByFirm caches the PostedRows of each types.FirmID.
 	postedRowsByFirm sync.Map
 }
@@ -82,17 +80,12 @@ func assembleState(content *ledger.Ledger, current *head, scheme types.Scheme) *
 // Commit applies result and makes every open execution stale. It panics unless result was computed
 // on the current state.
 func (s *State) Commit(result *Result) {
-	var uses []extendedUse
-	if result.View.Protocol < types.Protocol3 {
-		uses = listExtendedUses(result.Block.GetHeight(), result.Results)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if result.parent != s.head.Load() {
 		panic(fmt.Sprintf("result of height %d was not computed on the state that decides height %d", result.Block.GetHeight(), s.GetView().GetHeight()))
 	}
 	s.ledger.Apply(result.update, result.next.directory)
-	s.extendedUses.addUses(uses, result.Block.GetHeight(), types.Height(result.NextView.Parameters.ReferenceWindow))
 	s.head.Store(result.next)
 }
 
@@ -101,7 +94,7 @@ func (s *State) Commit(result *Result) {
 func (s *State) Replace(other *State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.ledger, s.extendedUses = other.ledger, other.extendedUses
+	s.ledger = other.ledger
 	s.head.Store(other.head.Load().withStopPolicy(s.head.Load().stopPolicy))
 }
 
@@ -230,9 +223,16 @@ func (s *State) FindReference(firm types.FirmID, query types.ReferenceQuery) (ty
 	return s.ledger.FindReference(firm, query)
 }
 
+// IsRowInWindow reports whether the window has a use that makes the row of batch a duplicate in the next block.
+func (s *State) IsRowInWindow(batch *types.Batch, row int) bool {
+	return slices.ContainsFunc(action.AppendRowQueries(nil, &batch.BatchBody, row), func(query types.ReferenceQuery) bool {
+		_, isFound := s.FindReference(batch.GetRowFirm(row), query)
+		return isFound
+	})
+}
+
 // CheckBatch reports why the next block should not include batch. It checks no signature. Of several causes it returns the
-// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnsupportedRow, ErrUnauthorized, ErrBatchEarly and
-// ErrUndetectedLookalike. The last is no validity rule: it only keeps an honest proposer from including the batch.
+// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnsupportedRow, ErrUnauthorized and ErrBatchEarly.
 func (s *State) CheckBatch(batch *types.Batch) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -267,10 +267,7 @@ func (s *State) checkBatch(batch *types.Batch) error {
 	if (err == nil || errors.Is(err, ErrBatchEarly)) && !s.head.Load().directory.IsAuthorized(batch) {
 		return fmt.Errorf("%w: a signer is not a key of its firm with the needed role", ErrUnauthorized)
 	}
-	if err != nil {
-		return err
-	}
-	return s.checkLookalikes(batch)
+	return err
 }
 
 // checkValidity reports why batch would make the next block invalid. It requires the read lock.

@@ -52,7 +52,6 @@ func TestBatchThatWasCheckedBeforeAUseOfProtocol2IsInvalidInProtocol3(t *testing
 	c := newProtocol2Consortium(t)
 	late := c.signPayments(types.TransferBatch, 10, "lo-1", "inv-8")
 	c.expectStatuses("settled settled settled", c.signPayments(types.TransferBatch, 10, "lø-1"), c.signPost("INV-8", false, 10))
-	requireError(t, c.state.CheckBatch(late), chain.ErrUndetectedLookalike)
 	c.UpgradeToProtocol3(c.state)
 	// Height 2 has the last batch of protocol 2.
 	c.expectStatuses("settled", c.SignTransfers(0, 2, chaintest.NewTransfer(0, 1, 10, "new")))

@@ -146,11 +146,6 @@ func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (t
 	return l.window.findRow(l.directory.Protocol, firm, query)
 }
 
-// FindLookalike returns the position of an outcome of firm in the window with the given folded form and terms.
-func (l *Ledger) FindLookalike(firm types.FirmID, form string, terms uint64) (types.Position, bool) {
-	return l.window.findRowWithSameTerms(firm, form, terms)
-}
-
 // Update is the effect of one block, computed but not yet applied.
 type Update struct {
 	Results *Results

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // FindUncheckedGroup returns the group that the action with payload approves if it was posted before Protocol3, and otherwise nil.
@@ -18,12 +17,4 @@ func (d *Directory) FindUncheckedGroup(payload []byte) *PendingGroup {
 		}
 	}
 	return nil
-}
-
-// AppendLookalikeQueries appends for each row a query of the poster that finds the uses other than the group's own.
-func (g *PendingGroup) AppendLookalikeQueries(queries []types.ReferenceQuery) []types.ReferenceQuery {
-	for _, transfer := range g.getTransfers() {
-		queries = append(queries, types.ReferenceQuery{Reference: g.Reference, Terms: transfer.GetTerms(), IgnoresIdentical: true})
-	}
-	return queries
 }

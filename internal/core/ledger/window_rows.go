@@ -113,21 +113,6 @@ func (w *referenceWindow) findRow(protocol types.ProtocolVersion, firm types.Fir
 	return position, isFound
 }
 
-// findRowWithSameTerms returns the position of a committed outcome of Protocol2 with the given folded form and terms.
-func (w *referenceWindow) findRowWithSameTerms(firm types.FirmID, form string, terms uint64) (types.Position, bool) {
-	var buffer [lookalike.MaxFoldedLength]byte
-	key := getFormKey(firm, append(buffer[:0], form...), types.ReferenceQuery{Terms: terms})
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for sequence := range w.table.findSequences(&key, w.sequences[0]) {
-		stored, position := w.getEntry(sequence)
-		if stored != nil && key.getRelation(stored) != unrelated && [4]byte(key[termsOffset:]) == [4]byte(stored[termsOffset:]) {
-			return position, true
-		}
-	}
-	return types.Position{}, false
-}
-
 // hasDuplicateRow reports whether this block or the window has a row of which that of key, in Protocol2, is a duplicate.
 // The table must be locked.
 func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {

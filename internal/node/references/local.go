@@ -46,7 +46,7 @@ func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []t
 	var postQueries []types.ReferenceQuery
 	var postIndexes []int
 	for index, query := range queries {
-		if row, isPosted := postedRows.FindRow(query); isPosted && positions[index].Height == 0 && !query.IgnoresIdentical {
+		if row, isPosted := postedRows.FindRow(query); isPosted && positions[index].Height == 0 {
 			if positions[index] = row.Position; row.Position.Height == 0 {
 				postQueries, postIndexes = append(postQueries, types.ReferenceQuery{Reference: row.Group.Reference}), append(postIndexes, index)
 			}
@@ -80,8 +80,7 @@ func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []ty
 		return positions, indexed, indexed, nil
 	}
 	for index, query := range queries {
-		// A query with IgnoresIdentical concerns the heights of earlier protocols, for which the window extends no range.
-		if positions[index].Height == 0 && !query.IgnoresIdentical {
+		if positions[index].Height == 0 {
 			if position, isUsed := l.State.FindReference(firm, query); isUsed {
 				positions[index] = position
 			}

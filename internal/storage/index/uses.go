@@ -66,9 +66,6 @@ func (l *lookup) addUses(value []byte) error {
 		position := readPosition(reader)
 		reader.ReadInto(spelling[:])
 		reader.ReadInto(terms[:])
-		if spelling == ownSpelling && l.query.IgnoresIdentical {
-			continue
-		}
 		if spelling == ownSpelling {
 			lowerPosition(&l.identicalPosition, position)
 		} else if l.query.Terms != 0 && terms == getFingerprint(l.query.Terms) {
