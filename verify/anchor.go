@@ -14,7 +14,7 @@ import (
 type Anchor struct {
 	checkpoint Checkpoint
 	scheme     types.Scheme
-	// firms is empty unless the anchor is a genesis.
+	// firms has only the names in a checkpoint with a block, and is empty in one without.
 	firms     []types.GenesisFirm
 	isGenesis bool
 	// origin has the genesis validators of a checkpoint with a block.
@@ -64,8 +64,11 @@ func (a *Anchor) pinBlock(block PinnedBlock, genesis *types.Genesis) (err error)
 	if _, err := block.verifyAncestors(); err != nil {
 		return err
 	}
+	for _, firm := range genesis.Firms {
+		a.firms = append(a.firms, types.GenesisFirm{Name: firm.Name})
+	}
 	if a.origin, err = NewGenesisAnchor(genesis, a.scheme); err == nil {
-		a.checkpoint.Block, a.origin.firms = &block, nil
+		a.checkpoint.Block, a.origin.firms = &block, a.firms
 	}
 	return err
 }

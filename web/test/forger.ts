@@ -18,13 +18,15 @@ import {
   hashState,
   hashValidators,
 } from "../verifier/encoding.js";
+import { createAncestor, createAncestorLeaf } from "../verifier/history.js";
 import { formatJson } from "../verifier/json.js";
-import { computeMerkleRoot } from "../verifier/merkle.js";
+import { computeJointRoot, computeMerkleRoot } from "../verifier/merkle.js";
 import {
   OUTCOME_KINDS,
   OUTCOME_STATUSES,
   type Account,
   type Aggregate,
+  type Ancestor,
   type Context,
   type EpochProof,
   type Genesis,
@@ -123,6 +125,8 @@ export class Forger {
   /** The first heights with a context of version 2 and 4. */
   private readonly protocol2Height: bigint;
   private readonly protocol4Height: bigint;
+  /** By height, the ancestor with which a checkpoint proves the last proof that was signed for it. */
+  private readonly signedAncestors = new Map<bigint, Ancestor>();
 
   constructor(
     private readonly random: Random,
@@ -189,7 +193,13 @@ export class Forger {
 
   private encodeProof(kind: string, members: object): Uint8Array {
     const text = formatJson(members);
-    const version = text.includes('"version":4') ? 4 : text.includes('"successor":') ? 3 : text.includes('"version":2') ? 2 : 1;
+    const version = /"version":4|"ancestors":/.test(text)
+      ? 4
+      : text.includes('"successor":')
+        ? 3
+        : text.includes('"version":2')
+          ? 2
+          : 1;
     return encodeFile({ format: "zuvaro-proof", version, kind, chain_id: this.chainId, ...members });
   }
 
@@ -387,6 +397,7 @@ export class Forger {
       header: block.header,
       commit: this.signCommit(block),
     };
+    if (kind === "commit") this.signedAncestors.set(block.header.context.height, createAncestor(block.header));
     if (kind === "commit") return this.encodeProof(kind, members);
 
     const { outcome, account, index, path } = this.drawLeaves(reference);
@@ -394,6 +405,7 @@ export class Forger {
     if (kind === "account")
       nextContext.state_root = hashState(computeMerkleRoot(hashAccount(account, outcome.salt), index, 4n, path), ZERO_HASH);
     else nextContext.results_root = computeMerkleRoot(hashOutcome(outcome), index, 4n, path);
+    this.signedAncestors.set(nextContext.height, createAncestor({ ...block.header, context: nextContext }));
     const confirmation = {
       next_context: nextContext,
       // At an epoch's end, the block's own set signs the successor wrongly if the set changes.
@@ -411,6 +423,25 @@ export class Forger {
             account_proof: { account, salt: outcome.salt, index, account_count: 4, path, remainder_hash: ZERO_HASH },
           },
     );
+  }
+
+  /** Returns a checkpoint that pins a random block of `branch`, whose history holds most of the proofs signed so far. */
+  private signHistoryCheckpoint(branch: Block[]): Uint8Array {
+    const ancestorCount = this.random.drawInteger(branch.length);
+    const block = structuredClone(getElement(branch, ancestorCount));
+    const ancestors = branch
+      .slice(0, ancestorCount)
+      .map(({ header }) => this.signedAncestors.get(header.context.height) ?? createAncestor(header));
+    block.header.context.history_root = computeJointRoot(ancestors.map(createAncestorLeaf), BigInt(ancestorCount), []);
+    const epoch = Math.floor(ancestorCount / EPOCH_LENGTH);
+    return this.encodeProof("checkpoint", {
+      epoch_length: EPOCH_LENGTH,
+      epoch,
+      validators: block.validators,
+      genesis: this.genesis,
+      epoch_proofs: this.signEpochProofs(branch, epoch),
+      block: { header: block.header, commit: this.signCommit(block), ancestors, proof: [] },
+    });
   }
 
   private signSuccessor(block: Block, context: Context) {
@@ -457,7 +488,8 @@ export class Forger {
         random.drawElement(["INV-1", "INV-1", "INV-2"]),
       ),
     );
-    return { anchor: encodeFile(this.genesis), files: [...files, random.drawElement(files)] };
+    const anchor = random.drawBoolean(25) ? this.signHistoryCheckpoint(trunk) : encodeFile(this.genesis);
+    return { anchor, files: [...files, random.drawElement(files)] };
   }
 
   /** Returns two evidence files about two branches, and receipts of both near the height of the fork. */
@@ -497,16 +529,19 @@ export class Forger {
           epoch_proofs: this.signEpochProofs(first, 1),
         })
       : encodeFile(this.genesis);
+    const addAnchor = (files: Uint8Array[]) => ({
+      anchor: random.drawBoolean(20) ? this.signHistoryCheckpoint(this.extendBranch(first, height + 10)) : anchor,
+      files,
+    });
     switch (random.drawElement(["proof", "pair", "pair", "evidence", "evidence"] as const)) {
       case "proof":
-        return { anchor, files: [this.signProof(second, random.drawElement(["receipt", "receipt", "account"] as const))] };
+        return addAnchor([this.signProof(second, random.drawElement(["receipt", "receipt", "account"] as const))]);
       case "pair":
-        return {
-          anchor,
-          files: [first, second].map((branch) =>
+        return addAnchor(
+          [first, second].map((branch) =>
             this.signProof(branch, random.drawElement(["commit", "commit", "receipt", "account"] as const), "INV-1"),
           ),
-        };
+        );
       case "evidence": {
         const context = random.drawBoolean(50) ? second.at(-1)?.header.context : undefined;
         return {

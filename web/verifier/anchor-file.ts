@@ -3,7 +3,7 @@ import { MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
 import { EpochChain } from "./certificates.js";
 import { hashBlock, hashGenesis } from "./encoding.js";
 import { requireValid } from "./errors.js";
-import { createAncestor } from "./history.js";
+import { createAncestor, createAncestorLeaf } from "./history.js";
 import { parseJson, type Json } from "./json.js";
 import { computeJointRoot } from "./merkle.js";
 import { decodeCheckpoint, decodeGenesis, type Genesis } from "./schema.js";
@@ -42,9 +42,7 @@ function verifyCheckpoint(value: Map<string, Json>, onProgress?: ProgressListene
   if (!checkpoint.block) return anchor;
   const { header, commit, ancestors, proof } = checkpoint.block;
   const { statement } = new EpochChain(anchor, []).verifyCommit(header, commit);
-  const leaves = ancestors.map(
-    ({ height, context_hash, payload_hash }) => [height - 1n, hashBlock({ context_hash, value_hash: payload_hash })] as const,
-  );
+  const leaves = ancestors.map(createAncestorLeaf);
   requireValid(
     leaves.length === 0
       ? proof.length === 0
@@ -54,6 +52,7 @@ function verifyCheckpoint(value: Map<string, Json>, onProgress?: ProgressListene
   const ancestorsByHeight = new Map([...ancestors, createAncestor(header)].map((ancestor) => [ancestor.height, ancestor]));
   return {
     ...anchor,
+    firms: origin.firms.map((firm) => ({ ...firm, keys: [] })),
     block: {
       height: statement.height,
       hash: hashBlock(statement),

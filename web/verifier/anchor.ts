@@ -11,7 +11,7 @@ export interface Anchor {
   readonly epochLength: bigint;
   readonly epoch: bigint;
   readonly set: ValidatorSet;
-  /** Empty in a checkpoint. */
+  /** Without keys in a checkpoint with a block, and empty in any other. */
   readonly firms: readonly Firm[];
   /** Only in a checkpoint that pins a block. */
   readonly block?: PinnedBlock;

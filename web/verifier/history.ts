@@ -1,13 +1,18 @@
 /** What the block of a checkpoint says about a proof, by "Checkpoint" in docs/formats.md. */
 import { getEpoch, type Anchor } from "./anchor.js";
-import { createPrecommit, hashContext } from "./encoding.js";
+import { createPrecommit, hashBlock, hashContext } from "./encoding.js";
 import { requireTrusted } from "./errors.js";
+import type { MerkleNode } from "./merkle.js";
 import type { Ancestor, Context, Header } from "./schema.js";
 import type { Basis } from "./verdict.js";
 
 export function createAncestor(header: Header): Ancestor {
   const { height, context_hash, value_hash } = createPrecommit(header, 0n);
   return { height, context_hash, payload_hash: value_hash };
+}
+
+export function createAncestorLeaf({ height, context_hash, payload_hash }: Ancestor): MerkleNode {
+  return [height - 1n, hashBlock({ context_hash, value_hash: payload_hash })];
 }
 
 export function getBasis({ chainName, epoch, block }: Anchor, isInHistory: boolean): Basis {
