@@ -25,4 +25,4 @@ The higher header does not hold the round of its parent. So an equivocation and 
 | Allow the parent's commit in a commit proof | The forger omits it. An honest source can already give it as the further proof |
 | Require it | The forger's bare commit becomes `invalid`, which hides the fork and still names nobody |
 
-One further proof, or any node of the other branch, attributes it. `TestKnownIssueCommitsOfAdjacentHeightsNameNobody` shows the limit.
+One further proof, or any node of the other branch, attributes it. `TestCommitsOfAdjacentHeightsProveAForkAndOneFurtherProofNamesAThird` shows the limit.

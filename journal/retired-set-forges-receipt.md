@@ -17,4 +17,4 @@ files.
 
 **Limits and other attempts.** The second part has no fix while a receipt must verify with the genesis alone: the forged file is, byte for
 byte, what an honest chain without the retirement could have produced. Any later fact exposes it: a recent checkpoint refuses it, and beside
-a real proof it names its signers. `TestKnownIssueRetiredSetForgesAProofThatIsValidFromTheGenesis` shows the limit.
+a real proof it names its signers. [checkpoint-history.md](checkpoint-history.md) extends checkpoints to older receipts.
