@@ -58,11 +58,11 @@ get_positions() { cut -d, -f1-4 "$1"; }
 get_operator_url() { echo "http://$(sed -n '/^\[metrics\]/,$ s/^listen_address = .\(.*\).$/\1/p' "$devnet/nodes/$1/config.toml" | head -n 1)"; }
 fetch_text() { node -e 'fetch(process.argv[1]).then(async (response) => console.log(response.status, await response.text()))' "$1"; }
 
-# pay_from_nodejs VALIDATOR_INDEX REFERENCE pays 1.00 with the example of the earlier release.
+# pay_from_nodejs VALIDATOR_INDEX REFERENCE pays 1.00 for that validator's firm with the example of 0.4.0.
 pay_from_nodejs() {
   local url
   url=$(grep -o 'http://[0-9.:]*' "$devnet/client.toml" | sed -n "$(($1 + 1))p")
-  timeout 5 node "$old_source/examples/nodejs/pay.mjs" "$url" firm00 "$devnet/keys/firm00.key" 101 201 1.00 USD "$2" "$work/nodejs.json"
+  timeout 5 node "$old_source/examples/nodejs/pay.mjs" "$url" "firm0$1" "$devnet/keys/firm0$1.key" "$(($1 + 1))01" 201 1.00 USD "$2" "$work/nodejs.json"
 }
 
 # run_load submits one file after another with the earlier release, also during and after the upgrade. Each pays 5.00 to account 402.
@@ -171,7 +171,7 @@ load_pid=$!
 stop_height=$(($(get_height v001) + 100))
 vote_for_stop protocol-4-again "$stop_height"
 write_payments absent.csv 601,401,2.00,USD,000456
-run_online "$old" transfer submit absent.csv --out absent-first.csv >/dev/null
+run_online "$new" transfer submit absent.csv --out absent-first.csv >/dev/null
 sed 's/INV-/late-/; s/FX-77-/late-/; s/000123/Late/' payments.csv >late.csv # Its references stay in the window across the stop.
 run_online "$old" transfer submit late.csv --out late-first.csv >/dev/null
 pending_groups+=("$(post_group "$old" Trade-3 | get_group_id)")
@@ -255,7 +255,7 @@ wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/readyz"
 
 echo "== 8. Programs from the docs of 0.4.0 work"
 expect_output "is paid: true" program/pay
-expect_output '"is_repeat":true' pay_from_nodejs 0 via-v004
+wait_for_output '"is_repeat":true' pay_from_nodejs 4 via-v004
 expect_output '"verdict": "valid"' "$new" verify --genesis "$genesis" nodejs.json --json
 
 echo "== 9. The archives verify across the upgrade"

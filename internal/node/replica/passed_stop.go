@@ -13,8 +13,3 @@ func (e missingUpgradeError) Error() string {
 }
 
 func (e missingUpgradeError) Unwrap() error { return e.cause }
-
-func (r *Replica) enforceStops(any) error {
-	r.State.EnforceStops(r.config.CompletedUpgrades)
-	return nil
-}

@@ -82,7 +82,7 @@ type heightState struct {
 	decision *consensus.Commit
 	waiters  []func(error)
 	// The decision of a height that would end protocol 1 also waits for isProtocolAdopted.
-	isProtocolAdopted, isStopSurveyed bool
+	isProtocolAdopted bool
 }
 
 // Open recovers the data directory and queues the start on the loops.
@@ -121,9 +121,7 @@ func (r *Replica) buildComponents() error {
 	if err != nil {
 		return err
 	}
-	if err := r.enforceStops(record); err != nil {
-		return err
-	}
+	r.State.EnforceStops(r.config.CompletedUpgrades)
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
 	r.inbox = inbox.New(r.loop, consensusInboxLimits, r.handleConsensusMessage)
 	r.inbox.GetFirm = r.getPeerFirm

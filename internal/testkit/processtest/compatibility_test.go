@@ -82,11 +82,7 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 	}
 	for _, release := range releases {
 		t.Run(release.Name(), func(t *testing.T) {
-			f := formatFixture{t: t, directory: t.TempDir()}
-			requireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join(fixturesDirectory, release.Name()))))
-			for _, path := range f.listFiles("*/*.key") {
-				requireNoError(t, os.Chmod(path, 0o600))
-			}
+			f := copyFormatFixture(t, release.Name())
 			deleteRefusedConfigLines(t, f.getPath("home"))
 			f.checkOfflineFiles()
 			f.checkExport()
@@ -104,6 +100,15 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 type formatFixture struct {
 	t         *testing.T
 	directory string
+}
+
+func copyFormatFixture(t *testing.T, release string) formatFixture {
+	f := formatFixture{t: t, directory: t.TempDir()}
+	requireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join(fixturesDirectory, release))))
+	for _, path := range f.listFiles("*/*.key") {
+		requireNoError(t, os.Chmod(path, 0o600))
+	}
+	return f
 }
 
 func (f formatFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
@@ -263,21 +268,30 @@ func (f formatFixture) readOldIndex() (text string) {
 	return text
 }
 
-// checkRunningNode needs no new block, so it passes also with a clock that is before the fixture's last one.
-func (f formatFixture) checkRunningNode() {
+// getNodeArguments returns the command line of the fixture's node, with free ports.
+func (f formatFixture) getNodeArguments() (arguments []string, apiAddress string) {
 	t := f.t
 	// The other validator's registered address may belong to anyone now.
 	absentPeer, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	defer absentPeer.Close()
-	port, err := devnet.ReservePorts(1)
+	t.Cleanup(func() { _ = absentPeer.Close() })
+	port, err := devnet.ReservePorts(2)
 	requireNoError(t, err)
-	apiAddress := "127.0.0.1:" + strconv.Itoa(port)
+	apiAddress = "127.0.0.1:" + strconv.Itoa(port)
+	return []string{
+		"node", "--home", f.getPath("home"), "--set", "api.listen_address=" + apiAddress, "--set", "peer.listen_address=127.0.0.1:0",
+		"--set", "metrics.listen_address=127.0.0.1:" + strconv.Itoa(port+1), "--set", "peer.address_overrides.v001=" + absentPeer.Addr().String(),
+	}, apiAddress
+}
+
+// checkRunningNode needs no new block, so it passes also with a clock that is before the fixture's last one.
+func (f formatFixture) checkRunningNode() {
+	t := f.t
+	arguments, apiAddress := f.getNodeArguments()
 	log, err := os.Create(f.getPath("node.log"))
 	requireNoError(t, err)
 	defer log.Close()
-	command := devnettest.NewCommand(t, "node", "--home", f.getPath("home"), "--set", "api.listen_address="+apiAddress,
-		"--set", "peer.listen_address=127.0.0.1:0", "--set", `metrics.listen_address=""`, "--set", "peer.address_overrides.v001="+absentPeer.Addr().String())
+	command := devnettest.NewCommand(t, arguments...)
 	command.Stderr = log
 	requireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.

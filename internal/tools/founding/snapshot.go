@@ -116,6 +116,9 @@ func (n *StoppedNode) LoadSnapshot(ctx context.Context, height types.Height, for
 
 // LoadState rebuilds the state after the last height that the node committed.
 func (n *StoppedNode) LoadState(ctx context.Context) (loaded *chain.State, err error) {
+	if n.log.GetTip() == 0 {
+		return nil, errors.New("the data directory has no committed block")
+	}
 	err = n.newReplayer().ReadState(ctx, n.log.GetTip(), func(state *chain.State) { loaded = state })
 	return loaded, err
 }

@@ -105,6 +105,9 @@ func checkSigner(home *config.Home, state *chain.State, record []byte) (problems
 	if _, err := consensus.DecodeVotingState(record); err != nil {
 		problems = append(problems, errors.New("the validator has no signer record, so it could not vote at the stop; run it until it votes"))
 	}
+	if publicKey := home.ValidatorKey.GetPublicKey(); home.NextValidatorKey == nil && state.GetEvidenceRegistry().HasUnexpiredOffense(&publicKey) {
+		problems = append(problems, errors.New("the validator's key has an unexpired offense, so protocol 4 removes it from the validator set; rotate it"))
+	}
 	if _, err := os.Stat(filepath.Join(home.Config.DataDirectory, replica.KeyInUseFileName)); err == nil {
 		problems = append(problems, fmt.Errorf("the data directory has %s, so the validator does not start; see docs/runbooks.md", replica.KeyInUseFileName))
 	}

@@ -57,8 +57,9 @@ func (s *Supervisor) Run(ctx context.Context) error {
 		if previousErr != nil {
 			return fmt.Errorf("run %s: %w", s.PreviousBinary, previousErr)
 		}
-		s.Options.Logger.Info("changing to the previous release until the stop for protocol 4", "binary", s.PreviousBinary)
-		if previousErr = s.runPreviousRelease(ctx, selectCompletedUpgrades(state, s.Home.Config.CompletedUpgrades)); ctx.Err() != nil {
+		completedUpgrades := selectCompletedUpgrades(state, s.Home.Config.CompletedUpgrades)
+		s.Options.Logger.Info("changing to the previous release until the stop for protocol 4", "binary", s.PreviousBinary, "completed_upgrades", completedUpgrades)
+		if previousErr = s.runPreviousRelease(ctx, completedUpgrades); ctx.Err() != nil {
 			return nil //nolint:nilerr // The end of ctx is no error, as in node.Run.
 		}
 		s.Options.Logger.Info("changing to this release")
