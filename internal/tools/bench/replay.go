@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -115,6 +116,9 @@ func (r *replay) recordResults(first int, answers []client.Result, elapsed time.
 		r.results[first+offset] = result{unique.Make(answer.Status), answer.Height, answer.Index, latencyMs}
 		if answer.Status == client.StatusUnknown {
 			r.results[first+offset].latencyMs = infiniteLatency
+		}
+		if errors.Is(answer.Err, client.ErrNotSent) { // Its reference is new, so no earlier submission can execute it.
+			r.results[first+offset].status = unique.Make(client.StatusRefused)
 		}
 		if (answer.Err != nil || answer.IsRepeat) && r.firstError.Load() == nil {
 			cause := fmt.Errorf("row %d: %w", first+offset+1, cmp.Or(answer.Err, errRepeat))
