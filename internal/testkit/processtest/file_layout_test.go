@@ -1,12 +1,15 @@
 package processtest
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const exportLayout = `
@@ -47,4 +50,17 @@ func TestStatementShowsItsPeriodAndRefusesAnEmptyOne(t *testing.T) {
 	const statement = "account statement 101 --start 2020-01-31 --end %s --devnet %s"
 	expectText(t, runCommand(t, 2, statement, "2020-01-31", cluster.Directory), "pass --end 2020-02-01")
 	expectText(t, runCommand(t, 0, statement, "2999-01-01", cluster.Directory), "2020-01-31T00:00:00.000Z,101,opening", "2999-01-01T00:00:00.000Z,101,closing")
+}
+
+func TestLookalikesBeyondTheLimitSettleInOneRun(t *testing.T) {
+	t.Parallel()
+	options := devnettest.NewInitOptions(t, 1)
+	options.Parameters.ReferenceWindow = 20
+	cluster := devnettest.Start(t, options)
+	rows := paymentHeader
+	for index := range 2*types.MaxLookalikes + 1 {
+		rows += fmt.Sprintf("101,102,%d,USD,a%sb%sc,\n", index+1, strings.Repeat(" ", index%16), strings.Repeat(" ", index/16))
+	}
+	output := devnettest.Run(t, 0, "transfer", "submit", writeTemporaryFile(t, "payments.csv", rows), "--devnet", cluster.Directory)
+	expectText(t, output.Stderr, "limit of 64 lookalikes", "Rows beyond that limit: 65")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -28,8 +29,9 @@ type Settlement struct {
 	// ResultCount counts the rows that have their result.
 	ResultCount atomic.Int64
 
-	results  []rowResult
-	receipts *receiptWriter
+	results   []rowResult
+	receipts  *receiptWriter
+	startTime time.Time
 }
 
 // rowResult is what the reports need of a client.Result, whose proof is up to 25 times as large.
@@ -65,16 +67,37 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
-	receipts := startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSet, len(rows), MaxPendingRows)
-	s.receipts = receipts
+	s.receipts = startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSet, len(rows), MaxPendingRows)
+	s.startTime = time.Now()
+	// Excess lookalikes take several reference windows, which may exceed the timeout. So they get further passes while each answers a row.
+	for previousCount := len(rows); ; {
+		s.submitUnansweredRows(ctx, c)
+		unknownCount := s.CountStatus(client.StatusUnknown)
+		if unknownCount == 0 || unknownCount == previousCount || ctx.Err() != nil {
+			break
+		}
+		if excessCount, _ := tablefile.CountExcessLookalikes(rows, s.File.getSigner); excessCount == 0 {
+			break
+		}
+		previousCount = unknownCount
+		s.ResultCount.Add(-int64(unknownCount))
+	}
+	return s.receipts.waitForFiles()
+}
+
+// submitUnansweredRows submits the rows that have no result or an unknown one, and waits for their results.
+func (s *Settlement) submitUnansweredRows(ctx context.Context, c *client.Client) {
+	rows := s.File.Rows
 	var pending sync.WaitGroup
 	var group []client.Transfer
-	runStartTime := time.Now()
 	for index := range rows {
-		if offset := rows[index].Offset; offset > 0 && offset > time.Since(runStartTime) {
-			_ = wait.ForDelay(ctx, offset-time.Since(runStartTime))
+		if result := &s.results[index]; len(group) == 0 && (rows[index].ContinuesGroup || (*result != rowResult{} && result.getStatus() != client.StatusUnknown)) {
+			continue
 		}
-		receipts.reserveSlot()
+		if offset := rows[index].Offset; offset > 0 && offset > time.Since(s.startTime) {
+			_ = wait.ForDelay(ctx, offset-time.Since(s.startTime))
+		}
+		s.receipts.reserveSlot()
 		// The file's reader has refused every damaged reference that has no text marker.
 		group = append(group, client.Transfer{Firm: s.File.getSigner(rows[index].Debit), Transfer: rows[index].Transfer, IsReferenceOriginal: true})
 		if index+1 < len(rows) && rows[index+1].ContinuesGroup {
@@ -84,7 +107,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 		recordResults := func(results []client.Result) {
 			for offset := range results {
 				s.results[first+offset] = newRowResult(&results[offset], time.Since(startTime))
-				receipts.enqueueResult(results[offset])
+				s.receipts.enqueueResult(results[offset])
 			}
 			s.ResultCount.Add(int64(len(results)))
 			pending.Done()
@@ -101,7 +124,6 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 		group = group[:0]
 	}
 	pending.Wait()
-	return receipts.waitForFiles()
 }
 
 // CountStatus returns the number of rows with status.

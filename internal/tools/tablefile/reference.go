@@ -80,7 +80,7 @@ func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) s
 // CountExcessLookalikes returns the number of rows that follow types.MaxLookalikes lookalikes of their reference in
 // their firm, and the first of them. Each has to wait until an earlier one has left the reference window.
 func CountExcessLookalikes(rows []TransferRow, getFirm func(types.AccountID) string) (excessCount int, first *TransferRow) {
-	// Counters by hash exclude nearly every row first: a map of a million rows takes 60 MB.
+	// Counters by hash exclude nearly every row first, which is faster than a map of all rows.
 	seed, buckets, bucketSizes := maphash.MakeSeed(), make([]uint32, len(rows)), make([]uint32, len(rows)/8+1)
 	var buffer [lookalike.MaxFoldedLength]byte
 	for index := range rows {
