@@ -117,6 +117,17 @@ func DecodeBundle(data []byte) (*Bundle, error) {
 	return bundle, nil
 }
 
+// PeekBundle returns the entry node and the first batch of an encoded bundle, without decoding it. Both are arbitrary if data is malformed.
+func PeekBundle(data []byte) (entryNode crypto.Ed25519PublicKey, firstBatch []byte) {
+	reader := codec.NewReader(data)
+	if !reader.SkipPrefix(bundlePrefix) {
+		return entryNode, data
+	}
+	entryNode = ReadPublicKey(reader)
+	reader.ReadCount(MaxBundleBatches, MinBatchBytes)
+	return entryNode, reader.ReadBytes(MaxBatchBytes)
+}
+
 func (b *Bundle) validate() error {
 	switch {
 	case len(b.Batches) == 0:

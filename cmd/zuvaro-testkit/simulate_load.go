@@ -29,7 +29,7 @@ func newSimulateLoadCommand() *cobra.Command {
 			options.Topology = topologies[networkName]()
 			options.Topology.BrokenPairRate, options.Topology.BrokenPairSeed = brokenPairRate, options.Seed
 			if uplinkMegabits > 0 {
-				options.Topology.UplinkBytesPerSecond = max(int64(uplinkMegabits*1e6/8), 1)
+				options.Topology.UplinkBytesPerSecond, options.Topology.MaxUplinkDelay = max(int64(uplinkMegabits*1e6/8), 1), 50*time.Millisecond
 			}
 			cluster, err := simload.NewCluster(options)
 			if err != nil {
@@ -50,8 +50,9 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags.IntVar(&options.ValidatorsPerMachine, "validators-per-machine", 1, "number of validators that share a machine")
 	flags.IntVar(&options.CoresPerMachine, "cores", 0, "cores of a machine; with 0, work takes no time")
 	flags.IntVar(&options.SlowMachineCount, "slow-machines", 0, "number of machines whose cores are four times slower")
-	flags.Float64Var(&uplinkMegabits, "uplink-megabits", 0, "uplink of a machine in Mbit/s; with 0, that of --network")
+	flags.Float64Var(&uplinkMegabits, "uplink-megabits", 0, "uplink of a machine in Mbit/s, which buffers 50 ms; with 0, that of --network")
 	flags.IntVar(&load.QuietTransfersPerSecond, "quiet-rate", 0, "transfers a second of the smallest firm, which then takes no part in --rate")
+	flags.BoolVar(&options.SkipsAdmission, "skip-admission", false, "let the entry nodes ignore their windows")
 	flags.BoolVar(&options.SpreadsFirms, "spread-firms", false, "spread each firm's validators over the sites")
 	flags.DurationVar(&options.BlockInterval, "block-interval", time.Second, "block interval")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the powers, the load and the network")

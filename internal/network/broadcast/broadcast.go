@@ -1,7 +1,7 @@
-// Package broadcast brings every batch to every validator before it is ordered, and then the proposer's order.
+// Package broadcast brings every bundle to every validator before it is ordered, and then the proposer's order.
 //
-// The roots of the overlay relay batches down their trees into each validator's pool. A proposer signs each slice as
-// the keys of its batches, and validators rebuild it from their pools. What a validator lacks it pulls through another
+// The roots of the overlay relay bundles down their trees into each validator's pool. A proposer signs each slice as
+// the keys of its bundles, and validators rebuild it from their pools. What a validator lacks it pulls through another
 // tree, and it leaves a parent that should have sent it. See journal/data-path.md.
 package broadcast
 
@@ -53,10 +53,8 @@ type Config struct {
 	// OnPart receives each part of the current height up to the current round, in any order.
 	// It is not called for the node's own Publish. One hash can be delivered more than once.
 	OnPart func(Part)
-	// OnBatches, if set, receives the uncommitted batches that arrive from source, which has not verified them.
-	// isProposing says that this node proposes this round or may be next, and is then given the whole pool again. A block
-	// can be due at once, so its proposer must have verified them before.
-	OnBatches func(source transport.PeerID, batches []Batch, isProposing bool)
+	// GetPeerFirm is inbox.Inbox.GetFirm.
+	GetPeerFirm func(transport.PeerID) string
 }
 
 // Service is the broadcast state of one node. All methods are thread-safe: they post to the loop.
@@ -65,17 +63,16 @@ type Service struct {
 	self     transport.PeerID
 	inbox    *inbox.Inbox
 	counters counters
-	// These are read off the loop.
-	lateBytes, proposerPullBytes, offerDeadline atomic.Int64
+	listener Listener
+	// lateBytes is read off the loop.
+	lateBytes atomic.Int64
 
-	view             *schedule.View
-	round            types.Round
-	proposer         transport.PeerID
-	isAboutToPropose bool
+	view     *schedule.View
+	round    types.Round
+	proposer transport.PeerID
 	// positionCount counts the heights and rounds that this node has entered.
-	positionCount    int
-	offeredKeyCounts map[transport.PeerID]int
-	mutedUntil       map[transport.PeerID]time.Duration
+	positionCount int
+	mutedUntil    map[transport.PeerID]time.Duration
 
 	pool    pool
 	trees   [overlay.TreeCount]treeState
@@ -84,8 +81,7 @@ type Service struct {
 	future  futureBuffer
 	puller  puller
 	server  server
-
-	announcer announcer
+	offers  offerState
 }
 
 type streamKey struct {
@@ -98,8 +94,10 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.NodeKey.GetPublicKey(), mutedUntil: map[transport.PeerID]time.Duration{},
 		pool: newPool(), streams: map[streamKey]*stream{}, parts: map[types.Hash]*partState{}, puller: newPuller(),
+		listener: nullListener{}, offers: offerState{requests: map[peerKey]int{}},
 	}
 	s.inbox = inbox.New(config.Loop, inboxLimits, s.processMessage)
+	s.inbox.GetFirm = config.GetPeerFirm
 	return s
 }
 
@@ -125,7 +123,7 @@ func (s *Service) SetRound(round types.Round) {
 	})
 }
 
-// HandleCommit takes the batches of block out of the pool. It precedes the SetView of the next height.
+// HandleCommit takes the bundles of block out of the pool. It precedes the SetView of the next height.
 func (s *Service) HandleCommit(block *types.Block) {
 	s.config.Loop.Post(func() {
 		for _, slice := range block.Slices {
@@ -136,27 +134,26 @@ func (s *Service) HandleCommit(block *types.Block) {
 }
 
 func (s *Service) commitSlice(slice *types.Slice) {
-	part := s.parts[slice.Hash]
-	switch {
-	case part != nil && part.data != nil && part.keys != nil:
-		s.pool.retireEntries(part.keys, s.positionCount)
-		s.auditParents(part.keys)
-	case part != nil && part.isReceivedWhole:
-		batches := splitSlice(part.data)
-		s.relaySliceBatches(s.poolSliceBatches(batches))
-		for _, batch := range batches {
-			s.pool.retireEntries([]Key{batch.Key}, s.positionCount)
+	var keys []Key
+	if part := s.parts[slice.Hash]; part != nil && part.data != nil && part.keys != nil {
+		keys = part.keys
+		s.auditParents(keys)
+	} else {
+		bundles := splitSlice(slice.Bytes)
+		if part != nil && part.isReceivedWhole {
+			s.relaySliceBundles(s.poolSliceBundles(bundles))
 		}
-	case s.pool.byteCount > 0:
-		for _, batch := range slice.Bundles {
-			s.pool.retireEntries([]Key{NewBatch(batch.Bytes).Key}, s.positionCount)
+		for _, bundle := range bundles {
+			keys = append(keys, bundle.Key)
 		}
 	}
+	s.pool.retireEntries(keys, s.positionCount)
+	s.listener.HandleCommittedKeys(keys)
 }
 
-// HandleMessage receives a message of the transport.Broadcast channel.
+// HandleMessage receives a message of the transport.Broadcast channel. It ignores those of another release.
 func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
-	if !s.inbox.Push(peer, payload) {
+	if len(payload) > 0 && payload[0] == messageVersion && !s.inbox.Push(peer, payload) {
 		s.counters.droppedMessages.Add(1)
 	}
 }
@@ -175,9 +172,9 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 
 func (s *Service) handleRecords(peer transport.PeerID, received *message) (err error) {
 	if s.view != nil {
-		s.handleBatches(peer, received.tree, received.batches, true)
-		s.handleBatches(peer, received.tree, received.unverifiedBatches, false)
-		s.serveBatches(peer, received.requestedKeys)
+		s.handleBundles(peer, received.tree, received.bundles, true)
+		s.handleBundles(peer, received.tree, received.unverifiedBundles, false)
+		s.serveBundles(peer, received.requestedKeys)
 		s.handleOffer(peer, received.offeredKeys)
 		for _, request := range received.partRequests {
 			s.servePart(peer, request)
@@ -203,8 +200,7 @@ func (s *Service) muteOnError(peer transport.PeerID, err error) {
 
 // enterPosition discards what the new height or round makes obsolete, and replays the buffered parts.
 func (s *Service) enterPosition() {
-	wasAboutToPropose := s.isAboutToPropose
-	s.proposer, s.isAboutToPropose = s.getProposer(s.round), s.view.IsAboutToPropose(s.self, s.round)
+	s.proposer = s.getProposer(s.round)
 	s.positionCount++
 	s.discardObsoleteParts()
 	maps.DeleteFunc(s.mutedUntil, func(_ transport.PeerID, endTime time.Duration) bool { return s.getNow() >= endTime })
@@ -213,22 +209,12 @@ func (s *Service) enterPosition() {
 		s.forgetSentAnswers(peer)
 	}
 	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, map[transport.PeerID]int{}
-	s.offeredKeyCounts, s.announcer.keyCounts = map[transport.PeerID]int{}, [deliveryCount]int{}
-	s.proposerPullBytes.Store(0)
+	s.offers.enterPosition(s.positionCount)
 	s.lateBytes.Store(0)
-	if s.proposer == s.self || (s.isAboutToPropose && !wasAboutToPropose) {
-		s.pool.visitBySource(func(*poolEntry) bool { return true }, s.reportBatches)
-	}
 	for _, buffered := range s.future.takeAll() {
 		s.muteOnError(buffered.peer, s.handleSignedPart(buffered.peer, buffered.tree, buffered.encoded))
 	}
 	s.flushOutboxes()
-}
-
-func (s *Service) reportBatches(source transport.PeerID, batches []Batch) {
-	if s.config.OnBatches != nil && len(batches) > 0 {
-		s.config.OnBatches(source, batches, s.isAboutToPropose)
-	}
 }
 
 // getHeight returns 0 before the first view.

@@ -69,13 +69,13 @@ func TestValidatorsRouteAroundRelaysThatDropEverything(t *testing.T) {
 	}
 }
 
-func TestBatchThatOnlyTheProposerHasIsPulledByTheRootsAndBlamesNoParent(t *testing.T) {
+func TestBundleThatOnlyTheProposerHasIsPulledByTheRootsAndBlamesNoParent(t *testing.T) {
 	cluster := newCluster(t, 96, simnet.NewGlobalTopology())
 	var parents [][6]transport.PeerID
 	for _, node := range cluster.nodes {
 		parents = append(parents, node.config.Overlay.GetTopology().Parents)
 	}
-	part := cluster.publishSlice(0, 0, cluster.newBatches(12, 1000))
+	part := cluster.publishSlice(0, 0, cluster.newBundles(12, 1000))
 	cluster.expectParts(400*time.Millisecond, part)
 	cluster.commitParts(part)
 	cluster.scheduler.RunFor(3 * time.Second)
@@ -101,7 +101,7 @@ func TestBlockArrivesWithBrokenPairsAndLostMessages(t *testing.T) {
 
 func TestLargePartThatIsNoSliceTravelsAsData(t *testing.T) {
 	cluster := newCluster(t, 32, simnet.NewLocalTopology())
-	data := cluster.newBatches(1, 1<<20)[0].Bytes
+	data := cluster.newBundles(1, 1<<20)[0].Bytes
 	cluster.getProposer(0).Publish(1, 0, types.MaxBlockSlices, data)
 	if cluster.expectParts(100*time.Millisecond, Part{Hash: crypto.HashBytes(data), Data: data}); cluster.countRequests() > 0 {
 		t.Errorf("%d requests were made", cluster.countRequests())
@@ -110,7 +110,7 @@ func TestLargePartThatIsNoSliceTravelsAsData(t *testing.T) {
 
 func TestFetchFindsTheOnlyHolderAcrossRounds(t *testing.T) {
 	cluster := newCluster(t, 8, simnet.NewLocalTopology())
-	part, fetcher := cluster.newSlice(0, 0, cluster.newBatches(3, 500)), cluster.getReceiver(1)
+	part, fetcher := cluster.newSlice(0, 0, cluster.newBundles(3, 500)), cluster.getReceiver(1)
 	cluster.getReceiver(2).Retain(1, part.Hash, part.Data)
 	fetcher.Fetch(1, []types.Hash{part.Hash}, []transport.PeerID{cluster.getReceiver(3).self}, 0)
 	for round := range types.Round(5) {
@@ -139,7 +139,7 @@ func TestPartsOfALaterRoundOrHeightAreDeliveredOnEntry(t *testing.T) {
 	cluster.view = cluster.newView(2)
 	cluster.getProposer(1).SetView(cluster.view)
 	cluster.getProposer(1).SetRound(1)
-	part := cluster.publishSlice(1, 0, cluster.newBatches(3, 500))
+	part := cluster.publishSlice(1, 0, cluster.newBundles(3, 500))
 	cluster.scheduler.RunFor(10 * time.Millisecond)
 	cluster.enterHeight(2)
 	for _, node := range cluster.nodes {
@@ -175,10 +175,10 @@ func TestPartOfAnotherSignerIsNotStoredOrRelayed(t *testing.T) {
 
 func TestFalseKeysAndFalseDataDoNotBlockTheTruePart(t *testing.T) {
 	cluster := newCluster(t, 8, simnet.NewLocalTopology())
-	batches, fetcher, holder, faulty := cluster.newBatches(4, 500), cluster.getReceiver(1), cluster.getReceiver(2), cluster.getReceiver(3)
-	cluster.relayBatches(batches)
-	for index, content := range []body{{keys: []Key{batches[0].Key}}, {keys: []Key{{1}}}, {data: []byte("false")}} {
-		part := cluster.newSlice(0, 0, batches[index:])
+	bundles, fetcher, holder, faulty := cluster.newBundles(4, 500), cluster.getReceiver(1), cluster.getReceiver(2), cluster.getReceiver(3)
+	cluster.relayBundles(bundles)
+	for index, content := range []body{{keys: []Key{bundles[0].Key}}, {keys: []Key{{1}}}, {data: []byte("false")}} {
+		part := cluster.newSlice(0, 0, bundles[index:])
 		holder.Retain(1, part.Hash, part.Data)
 		fetcher.Fetch(1, []types.Hash{part.Hash}, []transport.PeerID{holder.self, faulty.self}, 0)
 		cluster.scheduler.RunFor(time.Millisecond)
@@ -193,18 +193,18 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 	cluster := newCluster(t, 8, simnet.NewLocalTopology())
 	node := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return len(node.config.Overlay.GetTopology().Children[0]) == 0 })]
 	parent, stranger := node.config.Overlay.GetTopology().Parents[0], transport.PeerID{9}
-	node.HandleMessage(stranger, (&message{batches: [][]byte{cluster.newBatches(1, 500)[0].Bytes}}).encode())
+	node.HandleMessage(stranger, (&message{bundles: [][]byte{cluster.newBundles(1, 500)[0].Bytes}}).encode())
 	if cluster.scheduler.RunFor(time.Millisecond); node.pool.byteCount > 0 {
-		t.Error("a batch of a peer that is no parent was stored")
+		t.Error("a bundle of a peer that is no parent was stored")
 	}
 	for range 160 {
-		node.HandleMessage(parent, (&message{batches: [][]byte{cluster.newBatches(1, types.MaxBatchBytes)[0].Bytes}}).encode())
+		node.HandleMessage(parent, (&message{bundles: [][]byte{cluster.newBundles(1, types.MaxBatchBytes)[0].Bytes}}).encode())
 		cluster.scheduler.RunFor(time.Millisecond)
 	}
-	if node.pool.byteCount > maxPoolBytes/2+types.MaxBatchBytes || node.counters.droppedBatches.Load() == 0 {
+	if node.pool.byteCount > maxPoolBytes/2+types.MaxBatchBytes || node.counters.droppedBundles.Load() == 0 {
 		t.Errorf("one parent filled %d bytes of the pool", node.pool.byteCount)
 	}
-	node.HandleMessage(stranger, (&message{tree: noTree, requestedKeys: slices.Repeat([]Key{node.pool.order[0].Key}, 1000)}).encode())
+	node.HandleMessage(stranger, (&message{tree: noTree, requestedKeys: slices.Repeat([]Key{node.pool.arrivals[0].Key}, 1000)}).encode())
 	if cluster.scheduler.RunFor(time.Millisecond); node.server.servedBytes[stranger] > sharedBytesPerSecond*2/3 || !node.chargeAnswer(parent, 1000) {
 		t.Errorf("one peer was served %d bytes, or left nothing to another", node.server.servedBytes[stranger])
 	}
@@ -213,16 +213,16 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 		t.Errorf("the pool is empty before %d heights have passed", PoolLifetimeHeights)
 	}
 	if cluster.enterHeight(1 + PoolLifetimeHeights); len(node.pool.entries) > 0 || node.pool.byteCount != 0 {
-		t.Errorf("%d batches of %d bytes outlive the pool's lifetime", len(node.pool.entries), node.pool.byteCount)
+		t.Errorf("%d bundles of %d bytes outlive the pool's lifetime", len(node.pool.entries), node.pool.byteCount)
 	}
 }
 
 func FuzzHandleMessage(f *testing.F) {
 	seed := newCluster(f, 2, simnet.NewLocalTopology())
-	batch := seed.newBatches(1, 100)[0]
-	f.Add(newSignedPart(seed.getProposer(0), types.Hash{1}, body{keys: []Key{batch.Key}}))
+	bundle := seed.newBundles(1, 100)[0]
+	f.Add(newSignedPart(seed.getProposer(0), types.Hash{1}, body{keys: []Key{bundle.Key}}))
 	f.Add((&message{
-		batches: [][]byte{batch.Bytes}, requestedKeys: []Key{batch.Key}, offeredKeys: []Key{{1}},
+		bundles: [][]byte{bundle.Bytes}, requestedKeys: []Key{bundle.Key}, offeredKeys: []Key{{1}},
 		partRequests: []partRequest{{}}, partResponses: []partResponse{{hash: types.Hash{1}, body: body{data: []byte{1}}}},
 	}).encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -86,37 +86,37 @@ func (c *testCluster) getReceiver(distance int) *testNode {
 	return c.nodes[(c.view.GetProposer(0)+distance)%len(c.nodes)]
 }
 
-func (c *testCluster) newBatches(count, size int) []Batch {
-	batches := make([]Batch, count)
-	for index := range batches {
+func (c *testCluster) newBundles(count, size int) []Bundle {
+	bundles := make([]Bundle, count)
+	for index := range bundles {
 		data := make([]byte, size)
 		_, _ = c.random.Read(data)
-		batches[index] = NewBatch(data)
+		bundles[index] = NewBundle(data)
 	}
-	return batches
+	return bundles
 }
 
-// relayBatches gives each batch to the roots of its tree, as an entry node and their mempools do.
-func (c *testCluster) relayBatches(batches []Batch) {
+// relayBundles gives each bundle to the roots of its tree, as an entry node and their mempools do.
+func (c *testCluster) relayBundles(bundles []Bundle) {
 	for _, node := range c.nodes {
-		for _, batch := range batches {
-			if tree := batch.Key.GetTree(); node.config.Overlay.GetTopology().RootTrees.Contains(tree) {
-				node.Relay(tree, []Batch{batch})
+		for _, bundle := range bundles {
+			if tree := bundle.Key.GetTree(); node.config.Overlay.GetTopology().RootTrees.Contains(tree) {
+				node.Relay(tree, []Bundle{bundle})
 			}
 		}
 	}
 }
 
-func (c *testCluster) newSlice(round types.Round, index uint32, batches []Batch) Part {
-	data := binary.AppendUvarint(nil, uint64(len(batches)))
-	for _, batch := range batches {
-		data = codec.AppendBytes(data, batch.Bytes)
+func (c *testCluster) newSlice(round types.Round, index uint32, bundles []Bundle) Part {
+	data := binary.AppendUvarint(nil, uint64(len(bundles)))
+	for _, bundle := range bundles {
+		data = codec.AppendBytes(data, bundle.Bytes)
 	}
 	return Part{Height: c.view.GetHeight(), Round: round, Index: index, Hash: crypto.HashBytes(data), Data: data}
 }
 
-func (c *testCluster) publishSlice(round types.Round, index uint32, batches []Batch) Part {
-	part := c.newSlice(round, index, batches)
+func (c *testCluster) publishSlice(round types.Round, index uint32, bundles []Bundle) Part {
+	part := c.newSlice(round, index, bundles)
 	c.getProposer(round).Publish(part.Height, round, index, part.Data)
 	return part
 }
@@ -125,10 +125,10 @@ func (c *testCluster) publishSlice(round types.Round, index uint32, batches []Ba
 func (c *testCluster) streamBlock(sliceCount int) (parts []Part) {
 	var hashes []types.Hash
 	for index := range sliceCount {
-		batches := c.newBatches(30, 2000)
-		c.relayBatches(batches)
+		bundles := c.newBundles(30, 2000)
+		c.relayBundles(bundles)
 		c.scheduler.RunFor(100 * time.Millisecond)
-		parts = append(parts, c.publishSlice(0, uint32(index), batches))
+		parts = append(parts, c.publishSlice(0, uint32(index), bundles))
 		hashes = append(hashes, parts[index].Hash)
 	}
 	proposer := c.getProposer(0)
@@ -174,8 +174,8 @@ func (c *testCluster) commitParts(parts ...Part) {
 	block := new(types.Block)
 	for _, part := range parts {
 		slice := &types.Slice{Hash: part.Hash, Bytes: part.Data}
-		for _, batch := range splitSlice(part.Data) {
-			slice.Batches = append(slice.Batches, &types.Batch{Bytes: batch.Bytes})
+		for _, bundle := range splitSlice(part.Data) {
+			slice.Bundles = append(slice.Bundles, &types.Bundle{Bytes: bundle.Bytes})
 		}
 		block.Slices = append(block.Slices, slice)
 	}

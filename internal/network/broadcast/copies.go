@@ -9,35 +9,32 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
-// A peer is sent maxCopyBurst copies of one batch or part at once, and then one every copyInterval. An answer can be lost
+// A peer is sent maxCopyBurst copies of one bundle or part at once, and then one every copyInterval. An answer can be lost
 // any number of times, so there is no last copy.
 const (
 	maxCopyBurst = 3
 	copyInterval = maxRetryDelay
 )
 
-// copyBudgets has an element for each peer that has pulled one batch or part.
+// copyBudgets has an element for each peer that has pulled one bundle or part.
 type copyBudgets []copyBudget
 
 type copyBudget struct {
-	// peerPrefix is the start of the peer's key, which keeps an element much smaller than a batch.
+	// peerPrefix is the start of the peer's key, which keeps an element much smaller than a bundle.
 	peerPrefix uint64
 	bucket     ratelimit.Bucket
 }
 
-// spendCopy calls trySend if peer may have a further copy, and charges it if that returns true. It reports whether a first copy was sent.
-func (b *copyBudgets) spendCopy(peer transport.PeerID, now time.Duration, trySend func() bool) (isFirst bool) {
+// spendCopy calls trySend if peer may have a further copy, and charges it if that returns true.
+func (b *copyBudgets) spendCopy(peer transport.PeerID, now time.Duration, trySend func() bool) {
 	budget := copyBudget{peerPrefix: binary.BigEndian.Uint64(peer[:])}
 	index := slices.IndexFunc(*b, func(other copyBudget) bool { return other.peerPrefix == budget.peerPrefix })
 	if index >= 0 {
 		if bucket := &(*b)[index].bucket; bucket.GetDelay(now, (maxCopyBurst-1)*copyInterval) == 0 && trySend() {
 			bucket.Spend(now, copyInterval)
 		}
-		return false
-	}
-	if isFirst = trySend(); isFirst {
+	} else if trySend() {
 		budget.bucket.Spend(now, copyInterval)
 		*b = append(*b, budget)
 	}
-	return isFirst
 }

@@ -30,25 +30,25 @@ func (c *testCluster) findLeaf() *testNode {
 
 func TestPreviousProposerCannotUseUpTheRebuildBudget(t *testing.T) {
 	cluster := newCluster(t, 32, simnet.NewLocalTopology())
-	faulty, large, batches := cluster.enterSecondRound(), cluster.newBatches(1, 100<<10), cluster.newBatches(30, 2000)
-	cluster.relayBatches(slices.Concat(large, batches))
+	faulty, large, bundles := cluster.enterSecondRound(), cluster.newBundles(1, 100<<10), cluster.newBundles(30, 2000)
+	cluster.relayBundles(slices.Concat(large, bundles))
 	cluster.scheduler.RunFor(200 * time.Millisecond)
 	for _, node := range cluster.nodes {
 		node.HandleMessage(faulty.self, newSignedPart(faulty, types.Hash{1}, body{keys: slices.Repeat([]Key{large[0].Key}, 400)}))
 	}
 	cluster.scheduler.RunFor(time.Millisecond)
-	cluster.expectParts(10*time.Millisecond, cluster.publishSlice(1, 0, batches))
+	cluster.expectParts(10*time.Millisecond, cluster.publishSlice(1, 0, bundles))
 }
 
 func TestPreviousProposerCannotReplaceTheKeysOfASlice(t *testing.T) {
 	cluster := newCluster(t, 32, simnet.NewLocalTopology())
-	faulty, batches := cluster.enterSecondRound(), cluster.newBatches(30, 2000)
-	part := cluster.publishSlice(1, 0, batches)
+	faulty, bundles := cluster.enterSecondRound(), cluster.newBundles(30, 2000)
+	part := cluster.publishSlice(1, 0, bundles)
 	cluster.scheduler.RunFor(5 * time.Millisecond)
 	for _, node := range cluster.nodes {
 		node.HandleMessage(faulty.self, newSignedPart(faulty, part.Hash, body{keys: []Key{{1}}}))
 	}
-	cluster.relayBatches(batches)
+	cluster.relayBundles(bundles)
 	cluster.expectParts(10*time.Millisecond, part)
 }
 
@@ -59,7 +59,7 @@ func TestSliceThatAProposerShowsToOneValidatorBlamesNoParent(t *testing.T) {
 	cluster.network.Intercept = func(message *simnet.Message) bool {
 		return message.From != proposer.endpoint || message.To == victim.endpoint
 	}
-	part := cluster.publishSlice(0, 0, cluster.newBatches(30, 2000))
+	part := cluster.publishSlice(0, 0, cluster.newBundles(30, 2000))
 	cluster.scheduler.RunFor(time.Millisecond)
 	victim.HandleMessage(proposer.self, newSignedPart(proposer, part.Hash, body{keys: proposer.Service.parts[part.Hash].keys}))
 	if cluster.scheduler.RunFor(3 * time.Second); !victim.hasHash(part.Hash) || victim.config.Overlay.GetTopology().Parents != parents {
@@ -74,7 +74,7 @@ func TestSliceThatOnlyOneValidatorGetsAsKeysBlamesNoParent(t *testing.T) {
 	cluster.network.Intercept = func(message *simnet.Message) bool {
 		return message.From != proposer.endpoint || message.To == victim.endpoint
 	}
-	part := cluster.publishSlice(0, 0, cluster.newBatches(30, 2000))
+	part := cluster.publishSlice(0, 0, cluster.newBundles(30, 2000))
 	cluster.scheduler.RunFor(time.Millisecond)
 	victim.HandleMessage(proposer.self, newSignedPart(proposer, part.Hash, body{keys: proposer.Service.parts[part.Hash].keys}))
 	cluster.scheduler.RunFor(500 * time.Millisecond)
@@ -89,11 +89,11 @@ func TestSliceThatOnlyOneValidatorGetsAsKeysBlamesNoParent(t *testing.T) {
 	}
 }
 
-func TestStoredBatchesAndPartsDoNotRetainTheirMessages(t *testing.T) {
+func TestStoredBundlesAndPartsDoNotRetainTheirMessages(t *testing.T) {
 	const messageCount, paddingBytes = 40, 8 * types.MaxBatchBytes
 	cluster := newCluster(t, 32, simnet.NewLocalTopology())
 	node, proposer := cluster.findLeaf(), cluster.getProposer(0)
-	padding := slices.Repeat([][]byte{cluster.newBatches(1, types.MaxBatchBytes)[0].Bytes}, paddingBytes/types.MaxBatchBytes)
+	padding := slices.Repeat([][]byte{cluster.newBundles(1, types.MaxBatchBytes)[0].Bytes}, paddingBytes/types.MaxBatchBytes)
 	getHeapBytes := func() int {
 		var statistics runtime.MemStats
 		runtime.GC()
@@ -101,14 +101,14 @@ func TestStoredBatchesAndPartsDoNotRetainTheirMessages(t *testing.T) {
 		return int(statistics.HeapAlloc)
 	}
 	initialBytes := getHeapBytes()
-	for index, batch := range cluster.newBatches(messageCount, types.MinBatchBytes) {
-		signed := &signedPart{streamKey: streamKey{height: 1}, index: uint32(index), hash: types.Hash{byte(index)}, body: body{keys: []Key{batch.Key}}}
+	for index, bundle := range cluster.newBundles(messageCount, types.MinBatchBytes) {
+		signed := &signedPart{streamKey: streamKey{height: 1}, index: uint32(index), hash: types.Hash{byte(index)}, body: body{keys: []Key{bundle.Key}}}
 		signed.sign(types.Hash{}, proposer.config.NodeKey)
-		content := &message{tree: overlay.Tree(0), batches: append(padding, batch.Bytes), signedParts: [][]byte{signed.encoded}}
+		content := &message{tree: overlay.Tree(0), bundles: append(padding, bundle.Bytes), signedParts: [][]byte{signed.encoded}}
 		node.HandleMessage(node.config.Overlay.GetTopology().Parents[0], content.encode())
 		cluster.scheduler.RunFor(10 * time.Millisecond)
 	}
 	if retainedBytes := getHeapBytes() - initialBytes; retainedBytes > messageCount*paddingBytes/4 || len(node.pool.entries) <= messageCount {
-		t.Errorf("%d batches of %d bytes in all retain %d bytes", len(node.pool.entries), node.pool.byteCount, retainedBytes)
+		t.Errorf("%d bundles of %d bytes in all retain %d bytes", len(node.pool.entries), node.pool.byteCount, retainedBytes)
 	}
 }

@@ -24,7 +24,7 @@ func TestSetOfAnySizeGetsEachPartOnceWithoutPulls(t *testing.T) {
 			cluster := newCluster(t, validatorCount, simnet.NewLocalTopology())
 			parts := cluster.streamBlock(3)
 			for index, size := range []int{1, 33, maxRepeatedPartBytes, maxAnnouncedPartBytes} {
-				data := cluster.newBatches(1, size)[0].Bytes
+				data := cluster.newBundles(1, size)[0].Bytes
 				parts = append(parts, Part{Index: types.MaxBlockSlices + uint32(index), Hash: crypto.HashBytes(data), Data: data})
 				cluster.getProposer(0).Publish(1, 0, types.MaxBlockSlices+uint32(index), data)
 			}
@@ -43,13 +43,13 @@ func TestSetOfAnySizeGetsEachPartOnceWithoutPulls(t *testing.T) {
 func TestAlteredPartIsNotStoredRelayedOrMarkedAsReceived(t *testing.T) {
 	for _, isSlice := range []bool{false, true} {
 		cluster := newCluster(t, 5, simnet.NewLocalTopology())
-		batches := cluster.newBatches(2, 500)
-		cluster.relayBatches(batches)
+		bundles := cluster.newBundles(2, 500)
+		cluster.relayBundles(bundles)
 		cluster.scheduler.RunFor(time.Second)
-		part := cluster.newSlice(0, 0, batches)
+		part := cluster.newSlice(0, 0, bundles)
 		content := body{data: part.Data}
 		if isSlice {
-			content = body{keys: []Key{batches[0].Key, batches[1].Key}}
+			content = body{keys: []Key{bundles[0].Key, bundles[1].Key}}
 		}
 		payload := newSignedPart(cluster.getProposer(0), part.Hash, content)
 		cluster.network.Intercept = func(message *simnet.Message) bool {
@@ -79,10 +79,10 @@ func TestAlteredPartIsNotStoredRelayedOrMarkedAsReceived(t *testing.T) {
 
 func TestSignedContentThatDoesNotGiveItsHashIsNotDelivered(t *testing.T) {
 	cluster := newCluster(t, 2, simnet.NewLocalTopology())
-	proposer, receiver, batches := cluster.getProposer(0), cluster.getReceiver(1), cluster.newBatches(1, 500)
-	cluster.relayBatches(batches)
+	proposer, receiver, bundles := cluster.getProposer(0), cluster.getReceiver(1), cluster.newBundles(1, 500)
+	cluster.relayBundles(bundles)
 	cluster.scheduler.RunFor(time.Second)
-	for index, content := range []body{{keys: []Key{batches[0].Key}}, {data: []byte("other")}} {
+	for index, content := range []body{{keys: []Key{bundles[0].Key}}, {data: []byte("other")}} {
 		receiver.HandleMessage(proposer.self, encodeSignedPart(proposer, signedPart{streamKey: streamKey{height: 1}, index: uint32(index), hash: types.Hash{1}, body: content}))
 	}
 	if cluster.scheduler.RunFor(10 * time.Second); len(receiver.parts) > 0 {
@@ -92,7 +92,7 @@ func TestSignedContentThatDoesNotGiveItsHashIsNotDelivered(t *testing.T) {
 
 func TestPeerThatAnswersWithFalseDataIsMuted(t *testing.T) {
 	cluster := newCluster(t, 4, simnet.NewLocalTopology())
-	part, holder, fetcher, faulty := cluster.newSlice(0, 0, cluster.newBatches(1, 500)), cluster.getProposer(0), cluster.getReceiver(1), cluster.getReceiver(2)
+	part, holder, fetcher, faulty := cluster.newSlice(0, 0, cluster.newBundles(1, 500)), cluster.getProposer(0), cluster.getReceiver(1), cluster.getReceiver(2)
 	holder.Retain(1, part.Hash, part.Data)
 	fetcher.Fetch(1, []types.Hash{part.Hash}, []transport.PeerID{holder.self, faulty.self}, 0)
 	cluster.scheduler.RunFor(time.Millisecond)
@@ -135,7 +135,7 @@ func TestStreamOfAProposerIsBoundedAndEndsWithTheNextHeight(t *testing.T) {
 		if count := len(receiver.streams[part.streamKey].parts); count != testCase.expectedCount {
 			t.Errorf("%s: %d parts were accepted, expected %d", name, count, testCase.expectedCount)
 		}
-		if cluster.enterHeight(3); len(receiver.Service.parts)+len(receiver.streams)+len(receiver.puller.missingBatches) > 0 {
+		if cluster.enterHeight(3); len(receiver.Service.parts)+len(receiver.streams)+len(receiver.puller.missingBundles) > 0 {
 			t.Errorf("%s: state of height 1 survives at height 3", name)
 		}
 	}

@@ -13,40 +13,40 @@ import (
 
 // A message is the version, the tree that it travels down or noTree, and records to the end. docs/network.md has their bytes.
 const (
-	messageVersion              = 2
+	messageVersion              = 3
 	noTree         overlay.Tree = math.MaxUint8
 )
 
 // The kinds of record.
 const (
-	batchRecord = iota + 1
+	bundleRecord = iota + 1
 	signedPartRecord
-	batchRequestRecord
+	bundleRequestRecord
 	partRequestRecord
 	partResponseRecord
 	offerRecord
-	// unverifiedBatchRecord is sent only in protocol 3, in which a root has verified each batchRecord that it sends down its tree.
-	unverifiedBatchRecord
+	// unverifiedBundleRecord differs from a bundleRecord, which the root of its tree has verified.
+	unverifiedBundleRecord
 )
 
-// Key identifies a batch with its signatures. A collision costs only time, because a slice is checked by its own hash.
-type Key [12]byte
+// Key identifies a bundle by the hash of all its bytes. A slice is checked by its own hash, so no vote depends on a key.
+type Key [18]byte
 
-// GetTree returns the tree that carries the batch.
+// GetTree returns the tree that carries the bundle.
 func (k Key) GetTree() overlay.Tree {
 	return overlay.Tree(binary.BigEndian.Uint16(k[:]) % overlay.TreeCount)
 }
 
-// Batch is an encoded batch that nobody may modify.
-type Batch struct {
+// Bundle is an encoded bundle that nobody may modify.
+type Bundle struct {
 	Key   Key
 	Bytes []byte
 }
 
-// NewBatch computes the key of encoded.
-func NewBatch(encoded []byte) Batch {
+// NewBundle computes the key of encoded.
+func NewBundle(encoded []byte) Bundle {
 	hash := crypto.HashBytes(encoded)
-	return Batch{Key: Key(hash[:len(Key{})]), Bytes: encoded}
+	return Bundle{Key: Key(hash[:len(Key{})]), Bytes: encoded}
 }
 
 func appendKeys(buffer []byte, keys []Key) []byte {
@@ -61,7 +61,7 @@ func readKeys(reader *codec.Reader) []Key {
 	return keys
 }
 
-// body is a part as it travels: a slice as the keys of its batches, and anything else as its data.
+// body is a part as it travels: a slice as the keys of its bundles, and anything else as its data.
 type body struct {
 	keys []Key
 	data []byte
@@ -135,35 +135,35 @@ type partResponse struct {
 // message is a decoded message. Its byte slices alias the payload.
 type message struct {
 	tree          overlay.Tree
-	batches       [][]byte
+	bundles       [][]byte
 	signedParts   [][]byte
 	requestedKeys []Key
 	offeredKeys   []Key
 	partRequests  []partRequest
 	partResponses []partResponse
-	// unverifiedBatches are relayed only because a slice names them.
-	unverifiedBatches [][]byte
+	// unverifiedBundles are relayed only because a slice names them.
+	unverifiedBundles [][]byte
 }
 
 func (m *message) encode() []byte {
 	size := 2
-	for _, records := range [][][]byte{m.batches, m.unverifiedBatches, m.signedParts} {
+	for _, records := range [][][]byte{m.bundles, m.unverifiedBundles, m.signedParts} {
 		for _, record := range records {
 			size += 1 + binary.MaxVarintLen32 + len(record)
 		}
 	}
 	buffer := append(make([]byte, 0, size), messageVersion, byte(m.tree))
-	for _, batch := range m.batches {
-		buffer = codec.AppendBytes(append(buffer, batchRecord), batch)
+	for _, bundle := range m.bundles {
+		buffer = codec.AppendBytes(append(buffer, bundleRecord), bundle)
 	}
-	for _, batch := range m.unverifiedBatches {
-		buffer = codec.AppendBytes(append(buffer, unverifiedBatchRecord), batch)
+	for _, bundle := range m.unverifiedBundles {
+		buffer = codec.AppendBytes(append(buffer, unverifiedBundleRecord), bundle)
 	}
 	for _, part := range m.signedParts {
 		buffer = codec.AppendBytes(append(buffer, signedPartRecord), part)
 	}
 	if len(m.requestedKeys) > 0 {
-		buffer = appendKeys(append(buffer, batchRequestRecord), m.requestedKeys)
+		buffer = appendKeys(append(buffer, bundleRequestRecord), m.requestedKeys)
 	}
 	if len(m.offeredKeys) > 0 {
 		buffer = appendKeys(append(buffer, offerRecord), m.offeredKeys)
@@ -191,23 +191,23 @@ func decodeMessage(payload []byte) (*message, error) {
 	})
 }
 
-func readBatch(reader *codec.Reader) []byte {
-	batch := reader.ReadBytes(types.MaxBundleBytes)
-	if len(batch) < types.MinBatchBytes {
-		reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
+func readBundle(reader *codec.Reader) []byte {
+	bundle := reader.ReadBytes(types.MaxBundleBytes)
+	if len(bundle) < types.MinBatchBytes {
+		reader.Fail("bundle has %d bytes, expected at least %d", len(bundle), types.MinBatchBytes)
 	}
-	return batch
+	return bundle
 }
 
 func (m *message) readRecord(reader *codec.Reader) {
 	switch kind := reader.ReadUint8(); {
-	case kind == batchRecord:
-		m.batches = append(m.batches, readBatch(reader))
-	case kind == unverifiedBatchRecord:
-		m.unverifiedBatches = append(m.unverifiedBatches, readBatch(reader))
+	case kind == bundleRecord:
+		m.bundles = append(m.bundles, readBundle(reader))
+	case kind == unverifiedBundleRecord:
+		m.unverifiedBundles = append(m.unverifiedBundles, readBundle(reader))
 	case kind == signedPartRecord && len(m.signedParts) < maxStreamParts:
 		m.signedParts = append(m.signedParts, reader.ReadBytes(math.MaxInt32))
-	case kind == batchRequestRecord && m.requestedKeys == nil:
+	case kind == bundleRequestRecord && m.requestedKeys == nil:
 		m.requestedKeys = readKeys(reader)
 	case kind == offerRecord && m.offeredKeys == nil:
 		m.offeredKeys = readKeys(reader)

@@ -1,69 +1,81 @@
 package broadcast
 
 import (
-	"slices"
-	"time"
+	"bytes"
+	"maps"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
-const (
-	// maxOfferKeys bounds one record, and maxPeerOfferKeys what one peer may offer in a round.
-	maxOfferKeys     = 4096
-	maxPeerOfferKeys = 8 * maxOfferKeys
-	// offerAnswerSlack is how much longer than a round trip a proposer waits for an offered batch.
-	offerAnswerSlack = 60 * time.Millisecond
-)
+// maxPeerOfferKeys bounds what one peer may offer in a round. This node may lag it by several heights.
+const maxPeerOfferKeys = 4 * limits.MaxOfferedBundles
 
-// VisitUnordered passes to visit, on the loop, the pooled batches that arrived by arrivalTime or were offered, and that no
-// slice of this round holds, in one call for each source.
-func (s *Service) VisitUnordered(arrivalTime time.Duration, visit func(source transport.PeerID, batches []Batch)) {
-	s.config.Loop.Post(func() {
-		s.pool.visitBySource(func(held *poolEntry) bool {
-			return (held.isOffered || held.arrivalTime <= arrivalTime) && held.streamedAt != s.positionCount
-		}, visit)
-	})
+// offerState is the receiving side of offers.
+type offerState struct {
+	keyCounts map[transport.PeerID]int
+	// requests holds the position count at which each missing bundle was requested from a peer that offered it.
+	requests map[peerKey]int
 }
 
-// Offer tells proposer of pooled batches that its block must include. It requests those that it lacks.
-func (s *Service) Offer(proposer transport.PeerID, keys []Key) {
+type peerKey struct {
+	peer transport.PeerID
+	key  Key
+}
+
+func (o *offerState) enterPosition(positionCount int) {
+	o.keyCounts = map[transport.PeerID]int{}
+	maps.DeleteFunc(o.requests, func(_ peerKey, requestCount int) bool { return requestCount+retiredPositionCount <= positionCount })
+}
+
+// OfferBundles tells proposers the keys of at most limits.MaxOfferedBundles bundles, and serves those on request.
+func (s *Service) OfferBundles(proposers []transport.PeerID, bundles []Bundle) {
 	s.config.Loop.Post(func() {
-		for chunk := range slices.Chunk(keys, maxOfferKeys) {
-			s.sendMessage(&message{tree: noTree, offeredKeys: chunk}, proposer)
+		offer := message{tree: noTree}
+		for _, held := range s.poolSliceBundles(bundles) {
+			offer.offeredKeys = append(offer.offeredKeys, held.Key)
+			s.pool.retainEntry(held, s.positionCount)
 		}
+		s.sendMessage(&offer, proposers...)
 	})
 }
 
-// GetProposerPullBytes returns how much the proposer has pulled from this node in this round. It does not use the loop.
-func (s *Service) GetProposerPullBytes() int { return int(s.proposerPullBytes.Load()) }
-
-// GetOfferDeadline returns the monotonic time by which the offered batches that this node has requested are due. It does not use the loop.
-func (s *Service) GetOfferDeadline() time.Duration { return time.Duration(s.offerDeadline.Load()) }
-
-// handleOffer asks every peer that offers a missing batch, because any of them may be faulty. A node that is not about to
-// propose does so for validators: the offer is an announcement, or this node lags and is the proposer of a later height.
+// handleOffer asks every validator that offers a missing bundle, because any of them may be faulty.
 func (s *Service) handleOffer(peer transport.PeerID, keys []Key) {
-	if len(keys) == 0 || s.offeredKeyCounts[peer] >= maxPeerOfferKeys {
+	if len(keys) == 0 || s.offers.keyCounts[peer]+len(keys) > maxPeerOfferKeys {
 		return
 	}
-	if _, isValidator := s.view.Validators.FindNodeKey(peer); !isValidator && !s.isAboutToPropose {
+	if _, isValidator := s.view.Validators.FindNodeKey(peer); !isValidator {
 		return
 	}
-	s.offeredKeyCounts[peer] += len(keys)
-	var pooled []Batch
+	s.offers.keyCounts[peer] += len(keys)
+	var pooled []Bundle
 	var missing []Key
 	for _, key := range keys {
 		if held := s.pool.entries[key]; held == nil {
-			missing = append(missing, key)
-		} else if held.retiredUntil == 0 {
-			held.isOffered, pooled = true, append(pooled, held.Batch)
+			s.offers.requests[peerKey{peer, key}], missing = s.positionCount, append(missing, key)
+		} else {
+			pooled = append(pooled, held.Bundle)
 		}
 	}
-	// The mempool may have dropped them with the invalid batches of the same relay.
-	s.reportBatches(peer, pooled)
+	if len(pooled) > 0 {
+		s.listener.HandleOfferedBundles(peer, pooled)
+	}
 	if len(missing) > 0 {
-		roundTrip, _ := s.config.Network.GetRoundTrip(peer)
-		s.offerDeadline.Store(int64(max(s.GetOfferDeadline(), s.getNow()+roundTrip+offerAnswerSlack)))
 		s.sendRequest(peer, &message{requestedKeys: missing})
+	}
+}
+
+// deliverOfferedBundles reports those of bundles that peer has offered, whether or not the pool has space for them.
+func (s *Service) deliverOfferedBundles(peer transport.PeerID, bundles []Bundle) {
+	var offered []Bundle
+	for _, bundle := range bundles {
+		if _, isRequested := s.offers.requests[peerKey{peer, bundle.Key}]; isRequested {
+			delete(s.offers.requests, peerKey{peer, bundle.Key})
+			offered = append(offered, Bundle{bundle.Key, bytes.Clone(bundle.Bytes)})
+		}
+	}
+	if len(offered) > 0 {
+		s.listener.HandleOfferedBundles(peer, offered)
 	}
 }

@@ -17,11 +17,11 @@ type partState struct {
 	hash types.Hash
 	// data is nil until the part is complete.
 	data []byte
-	// keys is nil unless the part is a slice whose batches are known. They are unproven while data is nil.
+	// keys is nil unless the part is a slice whose bundles are known. They are unproven while data is nil.
 	keys []Key
 	// keySource has stated keys, and is charged for the work that they cause.
 	keySource transport.PeerID
-	// isReceivedWhole says that a peer has sent the data, so that the pool may lack its batches.
+	// isReceivedWhole says that a peer has sent the data, so that the pool may lack its bundles.
 	isReceivedWhole bool
 	// position is the latest round that needed the part, which decides when it is discarded.
 	position   streamKey
@@ -69,7 +69,7 @@ func (s *Service) discardObsoleteParts() {
 	})
 }
 
-// assembleSignedPart delivers a part that proposer has streamed, as soon as its batches are here.
+// assembleSignedPart delivers a part that proposer has streamed, as soon as its bundles are here.
 func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.PeerID) {
 	part := s.getPart(signed.hash, signed.streamKey)
 	part.deliveries = append(part.deliveries, Part{Height: signed.height, Round: signed.round, Index: signed.index, Hash: signed.hash})
@@ -84,7 +84,7 @@ func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.Peer
 	}
 }
 
-// applyBody completes part from content, or notes the batches that it still needs. It returns false if content is
+// applyBody completes part from content, or notes the bundles that it still needs. It returns false if content is
 // proven not to be that part.
 func (s *Service) applyBody(part *partState, content body, source transport.PeerID) bool {
 	if len(content.keys) == 0 {
@@ -96,14 +96,14 @@ func (s *Service) applyBody(part *partState, content body, source transport.Peer
 		s.completePart(part, bytes.Clone(content.data)) // The part must not retain the rest of its message.
 		return true
 	}
-	s.forgetMissingBatches(part)
-	if part.keys, part.keySource = content.keys, source; s.noteMissingBatches(part) == 0 {
+	s.forgetMissingBundles(part)
+	if part.keys, part.keySource = content.keys, source; s.noteMissingBundles(part) == 0 {
 		s.rebuildPart(part)
 	}
 	return true
 }
 
-// rebuildPart completes a slice all of whose batches have been in the pool. If they do not give its hash, only its data can.
+// rebuildPart completes a slice all of whose bundles have been in the pool. If they do not give its hash, only its data can.
 func (s *Service) rebuildPart(part *partState) {
 	if part.data != nil {
 		return
@@ -111,7 +111,7 @@ func (s *Service) rebuildPart(part *partState) {
 	entries, size := make([]*poolEntry, len(part.keys)), codec.GetUvarintSize(uint64(len(part.keys)))
 	for index, key := range part.keys {
 		if entries[index] = s.pool.entries[key]; entries[index] == nil {
-			s.noteMissingBatches(part) // It has expired meanwhile.
+			s.noteMissingBundles(part) // It has expired meanwhile.
 			return
 		}
 		size += codec.GetUvarintSize(uint64(len(entries[index].Bytes))) + len(entries[index].Bytes)
@@ -130,7 +130,7 @@ func (s *Service) rebuildPart(part *partState) {
 		return
 	}
 	s.completePart(part, data)
-	s.relaySliceBatches(entries)
+	s.relaySliceBundles(entries)
 }
 
 // completePart stores and delivers the verified data of part.

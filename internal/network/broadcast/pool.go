@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
@@ -11,23 +10,24 @@ import (
 )
 
 const (
-	// maxPoolBytes is shared between the peers that the batches came from. A parent's share is about twice what a root relays.
+	// maxPoolBytes is shared between the peers that the bundles came from. A parent's share is about twice what a root relays.
 	maxPoolBytes       = 112 << 20
 	entryOverheadBytes = 128
-	// PoolLifetime is how long a batch that no block takes stays in the pool.
+	// PoolLifetime is how long a bundle that no block takes stays in the pool.
 	PoolLifetime = 10 * time.Second
-	// PoolLifetimeHeights must pass too. On slow links one height can outlast PoolLifetime, and the batches that the links
+	// PoolLifetimeHeights must pass too. On slow links one height can outlast PoolLifetime, and the bundles that the links
 	// have carried meanwhile are all that can commit.
 	PoolLifetimeHeights = 8
 	// retiredPositionCount is the number of heights and rounds for which a retired entry is still served.
 	retiredPositionCount = 3
 )
 
-// pool holds the batches from which slices are rebuilt.
+// pool holds the bundles from which slices are rebuilt.
 type pool struct {
 	entries map[Key]*poolEntry
-	// order lists the entries by arrival.
-	order []*poolEntry
+	// arrivals and retentions are in the order in which entries may end, so that expireEntries visits no other.
+	arrivals   []*poolEntry
+	retentions []retention
 	// sourceBytes and byteCount count the entries that are not retired.
 	sourceBytes map[transport.PeerID]int
 	byteCount   int
@@ -35,25 +35,24 @@ type pool struct {
 	height types.Height
 }
 
+type retention struct {
+	entry            *poolEntry
+	endPositionCount int
+}
+
 type poolEntry struct {
-	Batch
+	Bundle
 	source        transport.PeerID
 	arrivalTime   time.Duration
 	arrivalHeight types.Height
-	// retiredUntil is 0, or the position count at which an entry that a block has used is discarded.
-	retiredUntil int
-	// streamedAt is the position count of the last round whose slices held the batch.
-	streamedAt int
-	// isOffered says that a validator has found the batch overdue, so that its arrivalTime here does not matter.
-	isOffered bool
-	// receivedTrees holds the trees whose parent has sent the batch, and relayedTrees those whose children were sent it.
+	// isRetired says that the entry is in no share. It is then discarded at the position count retainedUntil.
+	isRetired     bool
+	retainedUntil int
+	// receivedTrees holds the trees whose parent has sent the bundle, and relayedTrees those whose children were sent it.
 	receivedTrees, relayedTrees overlay.TreeSet
-	// isVerifiedBySource says that source is a root, and claims to have verified the batch. isInvalid is this node's result.
+	// isVerifiedBySource says that source is a parent, and claims that the root has verified the bundle. isInvalid is this node's result.
 	isVerifiedBySource, isInvalid bool
-	// isAnnounced says that this node has announced the batch, and has not been charged for the pulls of pulledPower.
-	isAnnounced bool
-	pulledPower types.Power
-	copies      copyBudgets
+	copies                        copyBudgets
 }
 
 func (e *poolEntry) getCost() int { return len(e.Bytes) + entryOverheadBytes }
@@ -62,22 +61,23 @@ func newPool() pool {
 	return pool{entries: map[Key]*poolEntry{}, sourceBytes: map[transport.PeerID]int{}}
 }
 
-// addEntry stores a new batch in the share of source, or returns nil if that is full.
-func (p *pool) addEntry(batch Batch, source transport.PeerID, now time.Duration) *poolEntry {
-	added := &poolEntry{Batch: batch, source: source, arrivalTime: now, arrivalHeight: p.height}
+// addEntry stores a new bundle in the share of source, or returns nil if that is full.
+func (p *pool) addEntry(bundle Bundle, source transport.PeerID, now time.Duration) *poolEntry {
+	added := &poolEntry{Bundle: bundle, source: source, arrivalTime: now, arrivalHeight: p.height}
 	if !ratelimit.FitsFairShare(added.getCost(), p.sourceBytes[source], p.byteCount, maxPoolBytes) {
 		return nil
 	}
 	p.sourceBytes[source] += added.getCost()
 	p.byteCount += added.getCost()
-	p.entries[batch.Key], p.order = added, append(p.order, added)
+	p.entries[bundle.Key], p.arrivals = added, append(p.arrivals, added)
 	return added
 }
 
-// addRetiredEntry stores a new batch that a part needs, outside all shares.
-func (p *pool) addRetiredEntry(batch Batch, now time.Duration, positionCount int) *poolEntry {
-	added := &poolEntry{Batch: batch, arrivalTime: now, retiredUntil: positionCount + retiredPositionCount}
-	p.entries[batch.Key], p.order = added, append(p.order, added)
+// addRetiredEntry stores a new bundle that a part needs, outside all shares.
+func (p *pool) addRetiredEntry(bundle Bundle, now time.Duration, positionCount int) *poolEntry {
+	added := &poolEntry{Bundle: bundle, arrivalTime: now, isRetired: true}
+	p.entries[bundle.Key] = added
+	p.retainEntry(added, positionCount)
 	return added
 }
 
@@ -85,13 +85,14 @@ func (p *pool) retireEntries(keys []Key, positionCount int) {
 	for _, key := range keys {
 		if used := p.entries[key]; used != nil {
 			p.releaseShare(used)
-			used.retiredUntil = positionCount + retiredPositionCount
+			p.retainEntry(used, positionCount)
 		}
 	}
 }
 
 func (p *pool) releaseShare(released *poolEntry) {
-	if released.retiredUntil == 0 {
+	if !released.isRetired {
+		released.isRetired = true
 		if p.sourceBytes[released.source] -= released.getCost(); p.sourceBytes[released.source] == 0 {
 			delete(p.sourceBytes, released.source)
 		}
@@ -99,28 +100,34 @@ func (p *pool) releaseShare(released *poolEntry) {
 	}
 }
 
-func (p *pool) expireEntries(now time.Duration, height types.Height, positionCount int) {
-	p.height = height
-	p.order = slices.DeleteFunc(p.order, func(candidate *poolEntry) bool {
-		isOld := now >= candidate.arrivalTime+PoolLifetime && height >= candidate.arrivalHeight+PoolLifetimeHeights
-		isExpired := candidate.retiredUntil <= positionCount && (candidate.retiredUntil > 0 || isOld)
-		if isExpired {
-			p.releaseShare(candidate)
-			delete(p.entries, candidate.Key)
-		}
-		return isExpired
-	})
+// retainEntry keeps an entry available to peers for retiredPositionCount positions.
+func (p *pool) retainEntry(retained *poolEntry, positionCount int) {
+	if endCount := positionCount + retiredPositionCount; retained.retainedUntil != endCount {
+		retained.retainedUntil, p.retentions = endCount, append(p.retentions, retention{retained, endCount})
+	}
 }
 
-// visitBySource passes the selected batches that are not retired to visit, in one call for each source.
-func (p *pool) visitBySource(isSelected func(*poolEntry) bool, visit func(source transport.PeerID, batches []Batch)) {
-	var groups peerGroups[Batch]
-	for _, held := range p.order {
-		if held.retiredUntil == 0 && isSelected(held) {
-			groups.addValue(held.source, held.Batch)
-		}
+func (p *pool) expireEntries(now time.Duration, height types.Height, positionCount int) {
+	p.height = height
+	for ; len(p.arrivals) > 0 && (p.arrivals[0].isRetired || IsExpired(now-p.arrivals[0].arrivalTime, height-p.arrivals[0].arrivalHeight)); p.arrivals = p.arrivals[1:] {
+		p.releaseShare(p.arrivals[0])
+		p.discardIfUnused(p.arrivals[0], positionCount)
 	}
-	groups.visitAll(visit)
+	for ; len(p.retentions) > 0 && p.retentions[0].endPositionCount <= positionCount; p.retentions = p.retentions[1:] {
+		p.discardIfUnused(p.retentions[0].entry, positionCount)
+	}
+}
+
+func (p *pool) discardIfUnused(candidate *poolEntry, positionCount int) {
+	if candidate.isRetired && candidate.retainedUntil <= positionCount && p.entries[candidate.Key] == candidate {
+		delete(p.entries, candidate.Key)
+		candidate.Bytes, candidate.copies = nil, nil // arrivals may still refer to the entry.
+	}
+}
+
+// IsExpired reports whether a pool forgets a bundle that no block has taken for age and heightCount heights.
+func IsExpired(age time.Duration, heightCount types.Height) bool {
+	return age >= PoolLifetime && heightCount >= PoolLifetimeHeights
 }
 
 // peerGroups collects values by peer, and keeps the peers in a deterministic order.

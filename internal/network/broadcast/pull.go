@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The delay before the first request follows the lateness of the batches that the trees did deliver.
+	// The delay before the first request follows the lateness of the bundles that the trees did deliver.
 	minPullDelay = 30 * time.Millisecond
 	maxPullDelay = 250 * time.Millisecond
 	// maxFetchDelay applies instead once the part has been proposed, because validators soon judge the proposer.
@@ -36,7 +36,7 @@ var errInvalidData = errors.New("data does not match its hash")
 
 type puller struct {
 	delay          time.Duration
-	missingBatches map[Key]*missingBatch
+	missingBundles map[Key]*missingBundle
 	// requestTimes holds the last request to each peer that was sent one at this height, or within answerTimeout before it.
 	requestTimes map[transport.PeerID]time.Duration
 	// admittedBytes counts what parts have added to the pool in this round, and rebuiltBytes what each source of keys has taken from it.
@@ -44,8 +44,8 @@ type puller struct {
 	rebuiltBytes  map[transport.PeerID]int
 }
 
-// missingBatch is a batch that parts of this node, and perhaps peers, wait for.
-type missingBatch struct {
+// missingBundle is a bundle that parts of this node, and perhaps peers, wait for.
+type missingBundle struct {
 	parts       []*partState
 	waiters     []transport.PeerID
 	notedTime   time.Duration
@@ -54,10 +54,10 @@ type missingBatch struct {
 
 // pull is the state of an incomplete part.
 type pull struct {
-	// notedKeys lists the batches that were missing, and missingCount counts those that still are.
+	// notedKeys lists the bundles that were missing, and missingCount counts those that still are.
 	notedKeys    []Key
 	missingCount int
-	// hasProgressed says that a missing batch has arrived since the last attempt.
+	// hasProgressed says that a missing bundle has arrived since the last attempt.
 	hasProgressed, hasWaited bool
 	isFetched                bool
 	// sources have the part, and the latest is first.
@@ -71,7 +71,7 @@ type pull struct {
 }
 
 func newPuller() puller {
-	return puller{delay: minPullDelay, missingBatches: map[Key]*missingBatch{}, requestTimes: map[transport.PeerID]time.Duration{}}
+	return puller{delay: minPullDelay, missingBundles: map[Key]*missingBundle{}, requestTimes: map[transport.PeerID]time.Duration{}}
 }
 
 func (p *puller) enterHeight(now time.Duration) {
@@ -157,22 +157,22 @@ func (s *Service) cancelPull(part *partState) {
 	if part.pull == nil {
 		return
 	}
-	if s.forgetMissingBatches(part); part.pull.cancelAttempt != nil {
+	if s.forgetMissingBundles(part); part.pull.cancelAttempt != nil {
 		part.pull.cancelAttempt()
 	}
 	part.pull = nil
 }
 
-// noteMissingBatches registers the batches of part that the pool lacks, and returns their number.
-func (s *Service) noteMissingBatches(part *partState) (missingCount int) {
+// noteMissingBundles registers the bundles of part that the pool lacks, and returns their number.
+func (s *Service) noteMissingBundles(part *partState) (missingCount int) {
 	for _, key := range part.keys {
 		if s.pool.entries[key] != nil {
 			continue
 		}
-		missing := s.puller.missingBatches[key]
+		missing := s.puller.missingBundles[key]
 		if missing == nil {
-			missing = &missingBatch{notedTime: s.getNow()}
-			s.puller.missingBatches[key] = missing
+			missing = &missingBundle{notedTime: s.getNow()}
+			s.puller.missingBundles[key] = missing
 		}
 		if !slices.Contains(missing.parts, part) {
 			missing.parts = append(missing.parts, part)
@@ -184,35 +184,35 @@ func (s *Service) noteMissingBatches(part *partState) (missingCount int) {
 	return missingCount
 }
 
-func (s *Service) forgetMissingBatches(part *partState) {
+func (s *Service) forgetMissingBundles(part *partState) {
 	if part.pull == nil {
 		return
 	}
 	keys := part.pull.notedKeys
 	part.pull.notedKeys, part.pull.missingCount = nil, 0
 	for _, key := range keys {
-		if missing := s.puller.missingBatches[key]; missing != nil {
+		if missing := s.puller.missingBundles[key]; missing != nil {
 			if missing.parts = slices.DeleteFunc(missing.parts, func(other *partState) bool { return other == part }); len(missing.parts) == 0 {
-				delete(s.puller.missingBatches, key)
+				delete(s.puller.missingBundles, key)
 			}
 		}
 	}
 }
 
 func (s *Service) listMissingKeys(state *pull) []Key {
-	return slices.DeleteFunc(slices.Clone(state.notedKeys), func(key Key) bool { return s.puller.missingBatches[key] == nil })
+	return slices.DeleteFunc(slices.Clone(state.notedKeys), func(key Key) bool { return s.puller.missingBundles[key] == nil })
 }
 
-// resolveMissingBatch adds batch to the answers for its waiters, and returns the parts that now lack nothing.
-func (s *Service) resolveMissingBatch(batch Batch, missing *missingBatch, isFromTree bool, answers *peerGroups[Batch]) (completed []*partState) {
-	delete(s.puller.missingBatches, batch.Key)
-	s.lateBytes.Add(int64(len(batch.Bytes)))
+// resolveMissingBundle adds bundle to the answers for its waiters, and returns the parts that now lack nothing.
+func (s *Service) resolveMissingBundle(bundle Bundle, missing *missingBundle, isFromTree bool, answers *peerGroups[Bundle]) (completed []*partState) {
+	delete(s.puller.missingBundles, bundle.Key)
+	s.lateBytes.Add(int64(len(bundle.Bytes)))
 	if isFromTree && missing.isRequested {
 		s.puller.delay = min(max(s.puller.delay, (s.getNow()-missing.notedTime)*5/4), maxPullDelay)
 	}
 	for _, waiter := range missing.waiters {
-		if s.chargeAnswer(waiter, len(batch.Bytes)) {
-			answers.addValue(waiter, batch)
+		if s.chargeAnswer(waiter, len(bundle.Bytes)) {
+			answers.addValue(waiter, bundle)
 		}
 	}
 	for _, part := range missing.parts {
@@ -224,11 +224,11 @@ func (s *Service) resolveMissingBatch(batch Batch, missing *missingBatch, isFrom
 	return completed
 }
 
-// requestPart makes the next attempt: for the missing batches if they are known, and otherwise for the part.
+// requestPart makes the next attempt: for the missing bundles if they are known, and otherwise for the part.
 func (s *Service) requestPart(part *partState) {
 	state := part.pull
 	// The rest is probably on its way, and a request to the holder would only queue a second copy. The wait happens once
-	// between two attempts, so a peer that sends one batch at a time cannot hold the pull.
+	// between two attempts, so a peer that sends one bundle at a time cannot hold the pull.
 	if state.hasProgressed && state.attemptCount > treeAttemptCount && !state.hasWaited {
 		state.hasProgressed, state.hasWaited = false, true
 		s.scheduleAttempt(part, state.retryDelay)
@@ -239,7 +239,7 @@ func (s *Service) requestPart(part *partState) {
 	if state.missingCount > 0 && (attempt < keyAttemptCount || attempt%2 == 1) {
 		var requests peerGroups[Key]
 		for _, key := range s.listMissingKeys(state) {
-			s.puller.missingBatches[key].isRequested = true
+			s.puller.missingBundles[key].isRequested = true
 			requests.addValue(s.selectTarget(state, key.GetTree(), holder), key)
 		}
 		requests.visitAll(func(peer transport.PeerID, keys []Key) { s.sendRequest(peer, &message{requestedKeys: keys}) })
@@ -320,12 +320,12 @@ func (s *Service) handlePartResponse(peer transport.PeerID, response partRespons
 	if !s.applyBody(part, response.body, peer) {
 		return errInvalidData
 	}
-	// A peer answers with keys only if it has their batches.
+	// A peer answers with keys only if it has their bundles.
 	if part.data == nil && part.keys != nil {
 		s.sendRequest(peer, &message{requestedKeys: s.listMissingKeys(part.pull)})
 	}
 	return nil
 }
 
-// GetLateBytes returns the size of the batches that have arrived in this round after a slice named them. It does not use the loop.
+// GetLateBytes returns the size of the bundles that have arrived in this round after a slice named them. It does not use the loop.
 func (s *Service) GetLateBytes() int { return int(s.lateBytes.Load()) }

@@ -5,18 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// A root bundles batches until a part passes, for at most maxBundleDelay or a quarter of a block interval, or up
-	// to maxBundleBytes. Only the proposer needs them sooner, and it is sent them at once.
-	maxBundleDelay = 110 * time.Millisecond
-	maxBundleBytes = 128 << 10
-	// detourDelay is how long a batch that is sent to another tree than its own waits for its arrival by its own.
-	// Otherwise one peer could send every batch down every tree.
+	// A root holds bundles until a part passes, for at most maxOutboxDelay or a quarter of a block interval, or up
+	// to maxOutboxBytes. Only the proposer needs them sooner, and it is sent them at once.
+	maxOutboxDelay = limits.MaxRelayDelay
+	maxOutboxBytes = 128 << 10
+	// detourDelay is how long a bundle that is sent to another tree than its own waits for its arrival by its own.
+	// Otherwise one peer could send every bundle down every tree.
 	detourDelay = 150 * time.Millisecond
 	// parentOverlap is how long a replaced parent's messages are still accepted.
 	parentOverlap = time.Second
@@ -32,16 +32,19 @@ type treeState struct {
 	// lastParent is the latest parent that has sent a message.
 	lastParent transport.PeerID
 	suspicion  *suspicion
+	// invalidSource is the last parent below the root that has sent an invalid bundle, which this node found at invalidTime.
+	invalidSource transport.PeerID
+	invalidTime   time.Duration
 }
 
-// Relay sends batches down tree, of which this node is a root. The caller has verified them.
-func (s *Service) Relay(tree overlay.Tree, batches []Batch) {
-	var own, detoured []Batch
-	for _, batch := range batches {
-		if batch.Key.GetTree() == tree {
-			own = append(own, batch)
+// Relay sends bundles down tree, of which this node is a root. The caller has verified them.
+func (s *Service) Relay(tree overlay.Tree, bundles []Bundle) {
+	var own, detoured []Bundle
+	for _, bundle := range bundles {
+		if bundle.Key.GetTree() == tree {
+			own = append(own, bundle)
 		} else {
-			detoured = append(detoured, batch)
+			detoured = append(detoured, bundle)
 		}
 	}
 	if len(own) > 0 {
@@ -49,30 +52,30 @@ func (s *Service) Relay(tree overlay.Tree, batches []Batch) {
 	}
 	if len(detoured) > 0 {
 		s.config.Loop.PostAfter(detourDelay, func() {
-			s.relayAsRoot(tree, slices.DeleteFunc(detoured, func(batch Batch) bool { return s.pool.entries[batch.Key] != nil }))
+			s.relayAsRoot(tree, slices.DeleteFunc(detoured, func(bundle Bundle) bool { return s.pool.entries[bundle.Key] != nil }))
 		})
 	}
 }
 
-func (s *Service) relayAsRoot(tree overlay.Tree, batches []Batch) {
+func (s *Service) relayAsRoot(tree overlay.Tree, bundles []Bundle) {
 	if s.view == nil {
 		return
 	}
-	fresh := s.storeBatches(s.self, tree, batches, true)
+	fresh := s.storeBundles(s.self, tree, bundles, true)
 	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) {
-		s.sendBatches(s.proposer, fresh)
+		s.sendBundles(s.proposer, fresh)
 	}
 	s.flushOutboxes()
 }
 
-// sendBatches sends batches outside the trees, in messages of about maxBundleBytes.
-func (s *Service) sendBatches(peer transport.PeerID, batches []Batch) {
+// sendBundles sends bundles outside the trees, in messages of about maxOutboxBytes.
+func (s *Service) sendBundles(peer transport.PeerID, bundles []Bundle) {
 	content, byteCount := message{tree: noTree}, 0
-	for index, batch := range batches {
-		content.batches, byteCount = append(content.batches, batch.Bytes), byteCount+len(batch.Bytes)
-		if byteCount >= maxBundleBytes || index == len(batches)-1 {
+	for index, bundle := range bundles {
+		content.bundles, byteCount = append(content.bundles, bundle.Bytes), byteCount+len(bundle.Bytes)
+		if byteCount >= maxOutboxBytes || index == len(bundles)-1 {
 			s.sendMessage(&content, peer)
-			content.batches, byteCount = nil, 0
+			content.bundles, byteCount = nil, 0
 		}
 	}
 }
@@ -93,8 +96,8 @@ func (s *Service) isRoot(peer transport.PeerID) bool {
 	return slices.ContainsFunc(roots[:], func(peers []transport.PeerID) bool { return slices.Contains(peers, peer) })
 }
 
-// handleBatches takes batches from a parent, from a peer that was asked, and as a proposer from the roots of its site.
-func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encoded [][]byte, isVerified bool) {
+// handleBundles takes bundles from a parent, from a peer that was asked, and as a proposer from the roots of its site.
+func (s *Service) handleBundles(peer transport.PeerID, tree overlay.Tree, encoded [][]byte, isVerified bool) {
 	if len(encoded) == 0 {
 		return
 	}
@@ -103,89 +106,89 @@ func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encode
 	} else if tree = noTree; !s.puller.isAsked(peer) && (s.proposer != s.self || !s.isRoot(peer)) {
 		return
 	}
-	batches := make([]Batch, len(encoded))
+	bundles := make([]Bundle, len(encoded))
 	for index := range encoded {
-		batches[index] = NewBatch(encoded[index])
+		bundles[index] = NewBundle(encoded[index])
 	}
-	s.storeBatches(peer, tree, batches, isVerified)
+	s.storeBundles(peer, tree, bundles, isVerified)
+	s.deliverOfferedBundles(peer, bundles)
 }
 
-// storeBatches pools batches, queues them for the children of tree unless that is noTree, and completes the parts that
+// storeBundles pools bundles, queues them for the children of tree unless that is noTree, and completes the parts that
 // waited for them. It returns those that no block has used. Unless source claims that a root has verified them, they
 // go to the children only once a slice names them.
-func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batches []Batch, isVerified bool) (unused []Batch) {
+func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundles []Bundle, isVerified bool) (unused []Bundle) {
 	topology := s.config.Overlay.GetTopology()
-	isVerifiedBySource := isVerified && tree != noTree && s.view.Protocol >= types.Protocol3 && slices.Contains(topology.Roots[tree], source)
 	var completed []*partState
-	var answers peerGroups[Batch]
-	for _, batch := range batches {
+	var answers peerGroups[Bundle]
+	for _, bundle := range bundles {
 		if tree != noTree {
-			s.trees[tree].clearSuspicion(batch.Key)
+			s.trees[tree].clearSuspicion(bundle.Key)
 		}
-		held := s.pool.entries[batch.Key]
+		held := s.pool.entries[bundle.Key]
 		if held == nil {
-			if held = s.addBatch(source, batch); held == nil {
-				s.counters.droppedBatches.Add(1)
+			if held = s.addBundle(source, bundle); held == nil {
+				s.counters.droppedBundles.Add(1)
 				continue
 			}
-			// Beside a proposer, a node gets a batch that no tree brings and no part needs only in answer to an offer.
-			held.isOffered = tree == noTree && s.proposer != s.self && s.puller.missingBatches[batch.Key] == nil
 		}
-		if isVerifiedBySource && held.source == source {
+		if isVerified && tree != noTree && source != s.self && held.source == source {
 			held.isVerifiedBySource = true
-			s.judgeRoot(held)
+			s.judgeSource(held)
 		}
 		if tree != noTree {
 			// A node that has just become a root has not verified what its former parent still sends.
 			if held.receivedTrees.Add(tree); isVerified {
-				s.queueBatch(tree, held, source == s.self || !topology.RootTrees.Contains(tree))
+				s.queueBundle(tree, held, source == s.self || !topology.RootTrees.Contains(tree))
 			}
 		}
-		if missing := s.puller.missingBatches[batch.Key]; missing != nil {
-			completed = append(completed, s.resolveMissingBatch(batch, missing, tree != noTree, &answers)...)
-			s.queueBatch(batch.Key.GetTree(), held, false)
-			s.trees[batch.Key.GetTree()].isDue = true
+		if missing := s.puller.missingBundles[bundle.Key]; missing != nil {
+			completed = append(completed, s.resolveMissingBundle(bundle, missing, tree != noTree, &answers)...)
+			s.queueBundle(bundle.Key.GetTree(), held, false)
+			s.trees[bundle.Key.GetTree()].isDue = true
 		}
-		if held.retiredUntil == 0 {
-			unused = append(unused, held.Batch)
+		if !held.isRetired {
+			unused = append(unused, held.Bundle)
 		}
 	}
 	// Other nodes wait for these messages, so they precede the work on the parts.
 	s.flushOutboxes()
-	answers.visitAll(s.sendBatches)
+	answers.visitAll(s.sendBundles)
 	for _, part := range completed {
 		s.rebuildPart(part)
 	}
-	s.reportBatches(source, unused)
+	if len(unused) > 0 {
+		s.listener.HandlePooledBundles(source, unused)
+	}
 	return unused
 }
 
-// addBatch stores a batch that a part needs even if the share of source is full, up to the size of two blocks a round.
-func (s *Service) addBatch(source transport.PeerID, batch Batch) *poolEntry {
+// addBundle stores a bundle that a part needs even if the share of source is full, up to the size of two blocks a round.
+func (s *Service) addBundle(source transport.PeerID, bundle Bundle) *poolEntry {
 	if source != s.self {
-		batch.Bytes = bytes.Clone(batch.Bytes) // The entry must not retain the rest of its message.
+		bundle.Bytes = bytes.Clone(bundle.Bytes) // The entry must not retain the rest of its message.
 	}
-	added := s.pool.addEntry(batch, source, s.getNow())
-	if added == nil && s.puller.missingBatches[batch.Key] != nil && s.puller.admittedBytes < 2*int(s.view.Parameters.MaxBlockBytes) {
-		s.puller.admittedBytes += len(batch.Bytes)
-		return s.pool.addRetiredEntry(batch, s.getNow(), s.positionCount)
+	added := s.pool.addEntry(bundle, source, s.getNow())
+	if added == nil && s.puller.missingBundles[bundle.Key] != nil && s.puller.admittedBytes < 2*int(s.view.Parameters.MaxBlockBytes) {
+		s.puller.admittedBytes += len(bundle.Bytes)
+		return s.pool.addRetiredEntry(bundle, s.getNow(), s.positionCount)
 	}
 	return added
 }
 
-// queueBatch puts a batch into the outbox of tree, once.
-func (s *Service) queueBatch(tree overlay.Tree, held *poolEntry, isVerified bool) {
+// queueBundle puts a bundle into the outbox of tree, once.
+func (s *Service) queueBundle(tree overlay.Tree, held *poolEntry, isVerified bool) {
 	if held.relayedTrees.Contains(tree) {
 		return
 	}
 	held.relayedTrees.Add(tree)
 	state := &s.trees[tree]
-	if isVerified || s.view.Protocol < types.Protocol3 {
-		state.outbox.batches = append(state.outbox.batches, held.Bytes)
+	if isVerified {
+		state.outbox.bundles = append(state.outbox.bundles, held.Bytes)
 	} else {
-		state.outbox.unverifiedBatches = append(state.outbox.unverifiedBatches, held.Bytes)
+		state.outbox.unverifiedBundles = append(state.outbox.unverifiedBundles, held.Bytes)
 	}
-	if state.outboxBytes += len(held.Bytes); state.outboxBytes >= maxBundleBytes {
+	if state.outboxBytes += len(held.Bytes); state.outboxBytes >= maxOutboxBytes {
 		s.flushOutbox(tree)
 	}
 }
@@ -198,7 +201,7 @@ func (s *Service) flushOutboxes() {
 			state.isDue = false
 			s.flushOutbox(tree)
 		} else if state.outboxBytes > 0 && state.cancelFlush == nil {
-			state.cancelFlush = s.config.Loop.PostAfter(min(maxBundleDelay, s.view.Parameters.GetBlockInterval()/4), func() { s.flushOutbox(tree) })
+			state.cancelFlush = s.config.Loop.PostAfter(min(maxOutboxDelay, s.view.Parameters.GetBlockInterval()/4), func() { s.flushOutbox(tree) })
 		}
 	}
 }

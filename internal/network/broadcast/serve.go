@@ -14,7 +14,7 @@ const (
 	ownShareBytes        = 256 << 10
 	sharedBytesPerSecond = 48 << 20
 	sharedBurst          = time.Second
-	// maxWaiters bounds the peers that are sent a batch when it arrives.
+	// maxWaiters bounds the peers that are sent a bundle when it arrives.
 	maxWaiters = 32
 	// maxQueuedAnswers bounds the answers that are remembered for one peer.
 	maxQueuedAnswers = 4096
@@ -28,7 +28,7 @@ type server struct {
 	queuedAnswers map[transport.PeerID]map[Key]bool
 }
 
-// admitAnswer reports whether peer may be sent the batch or part with key, which has byteCount bytes. A request is repeated
+// admitAnswer reports whether peer may be sent the bundle or part with key, which has byteCount bytes. A request is repeated
 // after a short delay, so on a slow link the first answer may still be in the queue, which copies would fill without end.
 func (s *Service) admitAnswer(peer transport.PeerID, key Key, byteCount int) bool {
 	queued := s.server.queuedAnswers[peer]
@@ -69,38 +69,37 @@ func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
 	if s.server.servedBytes == nil {
 		s.server.servedBytes = map[transport.PeerID]int{}
 	}
-	if s.server.servedBytes[peer] += byteCount; peer == s.proposer {
-		s.proposerPullBytes.Add(int64(byteCount))
-	}
+	s.server.servedBytes[peer] += byteCount
 	return true
 }
 
-// serveBatches answers with the batches that this node has, and later with those that it waits for itself.
-func (s *Service) serveBatches(peer transport.PeerID, keys []Key) {
+// serveBundles answers with the bundles that this node has, and later with those that it waits for itself.
+func (s *Service) serveBundles(peer transport.PeerID, keys []Key) {
 	s.forgetSentAnswers(peer)
-	var batches []Batch
+	var bundles []Bundle
 	hasBudget := true
 	for _, key := range keys {
 		if held := s.pool.entries[key]; held != nil {
-			isFirst := !s.server.queuedAnswers[peer][key] && held.copies.spendCopy(peer, s.getNow(), func() bool {
+			if s.server.queuedAnswers[peer][key] {
+				continue
+			}
+			held.copies.spendCopy(peer, s.getNow(), func() bool {
 				if hasBudget = s.admitAnswer(peer, key, len(held.Bytes)); hasBudget {
-					batches = append(batches, held.Batch)
+					bundles = append(bundles, held.Bundle)
 				}
 				return hasBudget
 			})
-			if isFirst {
-				s.recordAnnouncedPull(peer, held)
-			} else if !hasBudget {
+			if !hasBudget {
 				break
 			}
-		} else if missing := s.puller.missingBatches[key]; missing != nil && len(missing.waiters) < maxWaiters && !slices.Contains(missing.waiters, peer) {
+		} else if missing := s.puller.missingBundles[key]; missing != nil && len(missing.waiters) < maxWaiters && !slices.Contains(missing.waiters, peer) {
 			missing.waiters = append(missing.waiters, peer)
 		}
 	}
-	s.sendBatches(peer, batches)
+	s.sendBundles(peer, bundles)
 }
 
-// servePart answers with the keys of a slice if this node can serve their batches too.
+// servePart answers with the keys of a slice if this node can serve their bundles too.
 func (s *Service) servePart(peer transport.PeerID, request partRequest) {
 	part := s.parts[request.hash]
 	if part == nil || part.data == nil {
@@ -110,7 +109,7 @@ func (s *Service) servePart(peer transport.PeerID, request partRequest) {
 	if !request.needsData && part.keys != nil && !slices.ContainsFunc(part.keys, func(key Key) bool { return s.pool.entries[key] == nil }) {
 		response.body, byteCount, copies = body{keys: part.keys}, len(part.keys)*len(Key{}), &part.keyCopies
 	}
-	// The batches of a slice are probably in a congested queue already, and its data would double them.
+	// The bundles of a slice are probably in a congested queue already, and its data would double them.
 	if response.keys == nil && part.keys != nil && transport.IsCongested(s.config.Network, peer, transport.Broadcast) {
 		return
 	}

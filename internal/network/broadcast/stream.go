@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A signed part of up to maxRepeatedPartBytes travels down every tree, with the batches that it releases. A larger one
-	// takes two trees. Up to maxAnnouncedPartBytes it still goes to every root, which then sends its bundle.
+	// A signed part of up to maxRepeatedPartBytes travels down every tree, with the bundles that it releases. A larger one
+	// takes two trees. Up to maxAnnouncedPartBytes it still goes to every root, which then sends its outbox.
 	maxRepeatedPartBytes  = 4 << 10
 	maxAnnouncedPartBytes = 128 << 10
 )
@@ -56,7 +56,7 @@ func (s *Service) Publish(height types.Height, round types.Round, index uint32, 
 func (s *Service) publishPart(signed *signedPart, data []byte) {
 	var entries []*poolEntry
 	if signed.index < types.MaxBlockSlices {
-		entries = s.poolSliceBatches(splitSlice(data))
+		entries = s.poolSliceBundles(splitSlice(data))
 	}
 	for _, held := range entries {
 		signed.keys = append(signed.keys, held.Key)
@@ -78,33 +78,33 @@ func (s *Service) publishPart(signed *signedPart, data []byte) {
 	own := s.getPart(signed.hash, signed.streamKey)
 	s.completePart(own, data)
 	own.keys = signed.keys
-	s.relaySliceBatches(entries)
+	s.relaySliceBundles(entries)
 	s.flushOutboxes()
 	s.counters.publishedParts.Add(1)
 }
 
-// poolSliceBatches returns the entries of the batches of a complete slice, and adds those that the pool lacks.
-func (s *Service) poolSliceBatches(batches []Batch) []*poolEntry {
-	entries := make([]*poolEntry, len(batches))
-	for index, batch := range batches {
-		if entries[index] = s.pool.entries[batch.Key]; entries[index] == nil {
-			entries[index] = s.pool.addRetiredEntry(batch, s.getNow(), s.positionCount)
+// poolSliceBundles returns the entries of the bundles of a complete slice, and adds those that the pool lacks.
+func (s *Service) poolSliceBundles(bundles []Bundle) []*poolEntry {
+	entries := make([]*poolEntry, len(bundles))
+	for index, bundle := range bundles {
+		if entries[index] = s.pool.entries[bundle.Key]; entries[index] == nil {
+			entries[index] = s.pool.addRetiredEntry(bundle, s.getNow(), s.positionCount)
 		}
 	}
 	return entries
 }
 
-// splitSlice returns the batches of an encoded slice, or nil if data is none.
-func splitSlice(data []byte) []Batch {
-	batches, err := codec.Decode(data, func(reader *codec.Reader) []Batch {
-		return codec.ReadList(reader, types.MaxSliceBytes/types.MinBatchBytes, func(reader *codec.Reader) Batch {
-			return NewBatch(reader.ReadBytes(types.MaxBundleBytes))
+// splitSlice returns the bundles of an encoded slice, or nil if data is none.
+func splitSlice(data []byte) []Bundle {
+	bundles, err := codec.Decode(data, func(reader *codec.Reader) []Bundle {
+		return codec.ReadList(reader, types.MaxSliceBytes/types.MinBatchBytes, func(reader *codec.Reader) Bundle {
+			return NewBundle(reader.ReadBytes(types.MaxBundleBytes))
 		})
 	})
 	if err != nil {
 		return nil
 	}
-	return batches
+	return bundles
 }
 
 func (s *Service) getStream(key streamKey) *stream {
@@ -114,11 +114,14 @@ func (s *Service) getStream(key streamKey) *stream {
 	return s.streams[key]
 }
 
-// addToStream registers an authentic part. Its root releases the bundles that may hold the part's batches.
+// addToStream registers an authentic part. Its root releases the outboxes that may hold the part's bundles.
 func (s *Service) addToStream(signed *signedPart) *streamedPart {
 	current, added := s.getStream(signed.streamKey), &streamedPart{encoded: signed.encoded, pendingTrees: signed.getTrees()}
 	current.parts[signed.index] = added
 	current.keyCount, current.dataBytes = current.keyCount+len(signed.keys), current.dataBytes+len(signed.data)
+	if len(signed.keys) > 0 {
+		s.listener.HandleStreamedSlice(signed.height, signed.round, signed.hash, signed.keys)
+	}
 	for tree := range s.trees {
 		s.trees[tree].isDue = true
 	}
@@ -132,7 +135,7 @@ func (s *Service) relaySignedPart(part *streamedPart, sourceTree overlay.Tree) {
 		if part.pendingTrees.Contains(tree) && (tree == sourceTree || rootTrees.Contains(tree)) {
 			part.pendingTrees.Remove(tree)
 			state := &s.trees[tree]
-			if state.outboxBytes+len(part.encoded) > 2*maxBundleBytes || len(state.outbox.signedParts) == maxStreamParts {
+			if state.outboxBytes+len(part.encoded) > 2*maxOutboxBytes || len(state.outbox.signedParts) == maxStreamParts {
 				s.flushOutbox(tree)
 			}
 			state.outbox.signedParts, state.outboxBytes, state.isDue = append(state.outbox.signedParts, part.encoded), state.outboxBytes+len(part.encoded), true

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -8,13 +9,15 @@ import (
 )
 
 const (
-	// minParentDelay is the time that a parent has after a commit, beyond its own pull, to send a batch of the block.
+	// minParentDelay is the time that a parent has after a commit, beyond its own pull, to send a bundle of the block.
 	minParentDelay = 250 * time.Millisecond
-	// minParentAge excuses a new parent, which may have relayed a batch before this node was its child.
+	// minParentAge excuses a new parent, which may have relayed a bundle before this node was its child.
 	minParentAge = 500 * time.Millisecond
+	// Only a root verifies what it relays. Another parent has invalidGraceIntervals to leave its own faulty parent.
+	invalidGraceIntervals = 3
 )
 
-// suspicion is one batch of a committed block that a parent has not sent yet.
+// suspicion is one bundle of a committed block that a parent has not sent yet.
 type suspicion struct {
 	parent    transport.PeerID
 	key       Key
@@ -27,13 +30,12 @@ func (t *treeState) clearSuspicion(key Key) {
 	}
 }
 
-// relaySliceBatches does the duty of a relay for a complete slice: however it got a batch, it sends it down the batch's own
+// relaySliceBundles does the duty of a relay for a complete slice: however it got a bundle, it sends it down the bundle's own
 // tree. So a child can tell a parent that drops or delays from one that has a faulty parent itself.
-func (s *Service) relaySliceBatches(entries []*poolEntry) {
+func (s *Service) relaySliceBundles(entries []*poolEntry) {
 	for _, held := range entries {
-		held.streamedAt = s.positionCount
 		if tree := held.Key.GetTree(); !held.relayedTrees.Contains(tree) {
-			s.queueBatch(tree, held, false)
+			s.queueBundle(tree, held, false)
 			s.trees[tree].isDue = true
 		}
 	}
@@ -63,18 +65,30 @@ func (s *Service) judgeParent(tree overlay.Tree) {
 	}
 }
 
-// ReportInvalidBatch avoids the root that has sent the pooled batch with key as verified. Other relays verify nothing.
-func (s *Service) ReportInvalidBatch(key Key) {
+// ReportInvalidBundle counts against the parent that has sent the pooled bundle with key as verified.
+func (s *Service) ReportInvalidBundle(key Key) {
 	s.config.Loop.Post(func() {
 		if held := s.pool.entries[key]; held != nil {
 			held.isInvalid = true
-			s.judgeRoot(held)
+			s.judgeSource(held)
 		}
 	})
 }
 
-func (s *Service) judgeRoot(held *poolEntry) {
-	if held.isInvalid && held.isVerifiedBySource {
-		s.config.Overlay.AvoidParent(held.source)
+func (s *Service) judgeSource(held *poolEntry) {
+	if !held.isInvalid || !held.isVerifiedBySource {
+		return
+	}
+	for tree, roots := range s.config.Overlay.GetTopology().Roots {
+		state := &s.trees[tree]
+		graceEndTime := state.invalidTime + invalidGraceIntervals*max(s.view.Parameters.GetBlockInterval(), time.Second)
+		switch {
+		case !held.receivedTrees.Contains(overlay.Tree(tree)):
+		case slices.Contains(roots, held.source) || (state.invalidSource == held.source && held.arrivalTime > graceEndTime):
+			state.invalidSource = transport.PeerID{}
+			s.config.Overlay.AvoidParent(held.source)
+		case state.invalidSource != held.source:
+			state.invalidSource, state.invalidTime = held.source, s.getNow()
+		}
 	}
 }

@@ -8,12 +8,12 @@ import (
 
 func TestFormerPeerLeavesNoEntryOnceItsMuteHasEnded(t *testing.T) {
 	cluster := newCluster(t, 4, 0)
-	node := cluster.nodes[cluster.getNode(0)]
-	node.HandleMessage(transport.PeerID{1}, []byte("malformed"))
+	node := cluster.getNode(0)
+	node.HandleMessage(transport.PeerID{1}, []byte{messageVersion})
 	for _, expectedCount := range []int{1, 0} {
-		cluster.scheduler.RunFor(entryMutePeriod * 2 / 3)
-		if cluster.commitBlock(); len(node.inbox.queues) != expectedCount {
-			t.Errorf("the inbox has %d sources, expected %d", len(node.inbox.queues), expectedCount)
+		cluster.scheduler.RunFor(mutePeriod * 2 / 3)
+		if cluster.commitBlock(); len(node.inbox.sources) != expectedCount {
+			t.Errorf("the inbox has %d sources, expected %d", len(node.inbox.sources), expectedCount)
 		}
 	}
 }

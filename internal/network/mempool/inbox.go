@@ -1,164 +1,211 @@
 package mempool
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	// itemOverheadBytes bounds the number of queued items.
 	itemOverheadBytes = 256
-	// turnBytes is what one source adds to a job in its turn, so that a job holds batches of many sources, and the first
-	// one mutes all that send invalid signatures.
+	// turnBytes is what one source adds to a job in its turn, so that a job holds bundles of many sources.
 	turnBytes = 4 << 10
-	// A source may send wasteBytesPerSecond of batches that are known, inadmissible or beyond their firm's share. The
-	// rest of its messages are dropped unread.
+	// An entry node may send wasteBytesPerSecond of bundles that are known or inadmissible. The rest of its messages are dropped unread.
 	wasteBytesPerSecond = 1 << 20
 	wasteBurst          = 4 * time.Second
 )
 
-// source is where unverified batches come from. A relay has not verified what it sends, so it is judged apart from the
-// same peer's own messages.
+// sourceKind is the way in which a peer has sent unverified bundles.
+type sourceKind int
+
+const (
+	// entrySource is an entry node, which has verified what it sends.
+	entrySource sourceKind = iota
+	// poolSource is a relay, which has not. The pool of the broadcast service bounds its bundles.
+	poolSource
+	// offerSource is a validator that expects the bundles in this node's block.
+	offerSource
+)
+
+type sourceKey struct {
+	peer transport.PeerID
+	kind sourceKind
+}
+
+// source is charged for its bundles, because the firms that they name are unproven.
 type source struct {
-	peer    transport.PeerID
-	isRelay bool
+	sourceKey
+	// firm is that of a validator, and empty for all other peers. The sources of a firm share memory.
+	firm string
+	// lanes take turns, so that one origin's backlog does not delay another. lanesByKey indexes them.
+	lanes      linkedList[lane]
+	lanesByKey map[laneKey]*lane
+	link       listLink
+	// debtBytes is what large bundles have taken beyond the source's turns.
+	debtBytes int
+	// budget limits the waste of an entrySource, and the bytes of an offerSource.
+	budget     ratelimit.Bucket
+	mutedUntil time.Duration
 }
 
-// item is a message of an entry node, or batches from the pool. Once queued, the latter all name firm.
+// laneKey has the tree down which this node is to relay the bundles, or noTree.
+type laneKey struct {
+	origin
+	tree overlay.Tree
+}
+
+// lane is a nonempty queue of a source.
+type lane struct {
+	laneKey
+	source *source
+	items  linkedList[item]
+	link   listLink
+}
+
+// item is a bundle that waits for its verification.
 type item struct {
-	sender *sourceQueue
-	tree   overlay.Tree
-	// payload is nil for batches from the pool.
-	payload []byte
-	batches []broadcast.Batch
-	// lacksKeys is set once payload has been split into batches, which the job hashes.
-	lacksKeys bool
-	firm      types.FirmID
-	cost      int
+	broadcast.Bundle
+	lane    *lane
+	link    listLink
+	arrival timestamp
 }
 
-// takePrefix removes batches of about turnBytes, and returns them with their cost in a job. A malformed payload stays whole.
-func (i *item) takePrefix() (prefix item, jobBytes int) {
-	if i.payload != nil {
-		if message, err := decodeForwardMessage(i.payload); err == nil {
-			i.payload, i.lacksKeys = nil, true
-			for _, encoded := range message.batches {
-				i.batches = append(i.batches, broadcast.Batch{Bytes: encoded})
-			}
-		}
-	}
-	count := 0
-	for ; count < len(i.batches) && jobBytes < turnBytes; count++ {
-		jobBytes += len(i.batches[count].Bytes) + signatureCostBytes
-	}
-	prefix = *i
-	prefix.batches, i.batches = i.batches[:count], i.batches[count:]
-	return prefix, max(jobBytes, itemOverheadBytes)
-}
-
-// inbox holds the batches that are not verified yet. The firm that such a batch names is unproven, so the inbox is
-// fair between sources.
+// inbox holds the unverified bundles.
 type inbox struct {
-	queues map[source]*sourceQueue
-	// ready lists the sources with items, in round-robin order.
-	ready       []*sourceQueue
-	queuedBytes int
-	jobCount    int
+	sources map[sourceKey]*source
+	// active lists the sources with items, in round-robin order.
+	active linkedList[source]
+	items  map[broadcast.Key][]*item
+	// firmBytes and byteCount leave out the items of a poolSource.
+	firmBytes map[string]int
+	byteCount int
+
+	jobCount        int
+	isPollScheduled bool
 }
 
-type sourceQueue struct {
-	source
-	items []*item
-	// firmItems indexes the items of a relay. They take turns, so that one firm's backlog does not delay the other firms.
-	firmItems   map[types.FirmID]*item
-	queuedBytes int
-	waste       ratelimit.Bucket
+func newInbox() inbox {
+	return inbox{sources: map[sourceKey]*source{}, items: map[broadcast.Key][]*item{}, firmBytes: map[string]int{}}
 }
 
-func (q *sourceQueue) isThrottled(now time.Duration) bool {
-	return q.waste.GetDelay(now, wasteBurst) > 0
-}
-
-func (q *sourceQueue) chargeWaste(now time.Duration, byteCount int) {
-	q.waste.Spend(now, ratelimit.GetCost(byteCount, wasteBytesPerSecond))
-}
-
-// mute drops the source's messages for period.
-func (q *sourceQueue) mute(now, period time.Duration) {
-	q.waste.Spend(now, max(wasteBurst+period-q.waste.GetRefillTime(now), 0))
-}
-
-// push queues added, or returns false if its source is throttled or has filled its share of limit.
-func (i *inbox) push(from source, added item, now time.Duration, limit int) bool {
-	if i.queues[from] == nil {
-		i.queues[from] = &sourceQueue{source: from, firmItems: map[types.FirmID]*item{}}
+func (m *Mempool) getSource(peer transport.PeerID, kind sourceKind) *source {
+	key := sourceKey{peer, kind}
+	if m.inbox.sources[key] == nil {
+		m.inbox.sources[key] = &source{sourceKey: key, firm: m.getNodeFirm(peer), lanesByKey: map[laneKey]*lane{}}
 	}
-	sender := i.queues[from]
-	added.sender, added.cost = sender, added.cost+itemOverheadBytes
-	if sender.isThrottled(now) || !ratelimit.FitsFairShare(added.cost, sender.queuedBytes, i.queuedBytes, limit) {
-		return false
+	return m.inbox.sources[key]
+}
+
+func (s *source) isThrottled(now time.Duration) bool {
+	return now < s.mutedUntil || (s.kind == entrySource && s.budget.GetDelay(now, wasteBurst) > 0)
+}
+
+func (m *Mempool) chargeWaste(sender *source, byteCount int) {
+	if sender.kind == entrySource && sender.peer != m.config.Self {
+		sender.budget.Spend(m.getNow(), ratelimit.GetCost(byteCount, wasteBytesPerSecond))
 	}
-	if !from.isRelay {
-		i.appendItem(&added)
+}
+
+// pushItem queues bundle, unless sender has queued it already or its firm has filled its share.
+func (m *Mempool) pushItem(sender *source, tree overlay.Tree, bundle broadcast.Bundle) {
+	isQueued := slices.ContainsFunc(m.inbox.items[bundle.Key], func(other *item) bool { return other.lane.source == sender && other.lane.tree == tree })
+	if isQueued || (sender.kind != poolSource &&
+		!ratelimit.FitsFairShare(len(bundle.Bytes)+itemOverheadBytes, m.inbox.firmBytes[sender.firm], m.inbox.byteCount, m.config.MaxReceivedBytes)) {
+		m.chargeWaste(sender, len(bundle.Bytes))
+		m.statistics.DroppedBundles++
+		return
 	}
-	for _, batch := range added.batches {
-		firm, _ := types.FindTransferFirm(batch.Bytes)
-		if sender.firmItems[firm] == nil {
-			sender.firmItems[firm] = &item{sender: sender, tree: noTree, firm: firm, cost: itemOverheadBytes}
-			i.appendItem(sender.firmItems[firm])
+	key := laneKey{m.readOrigin(bundle.Bytes), tree}
+	owner := sender.lanesByKey[key]
+	if owner == nil {
+		owner = &lane{laneKey: key, source: sender}
+		sender.lanesByKey[key] = owner
+		sender.lanes.pushBack(owner, &owner.link)
+	}
+	if !sender.link.isLinked() {
+		m.inbox.active.pushBack(sender, &sender.link)
+	}
+	added := &item{Bundle: bundle, lane: owner, arrival: m.getTimestamp()}
+	owner.items.pushBack(added, &added.link)
+	m.inbox.items[bundle.Key] = append(m.inbox.items[bundle.Key], added)
+	m.inbox.addBytes(sender, len(bundle.Bytes)+itemOverheadBytes)
+}
+
+func (i *inbox) addBytes(sender *source, delta int) {
+	if sender.kind != poolSource {
+		i.firmBytes[sender.firm] += delta
+		i.byteCount += delta
+	}
+}
+
+func (i *inbox) removeItem(removed *item) {
+	if i.items[removed.Key] = slices.DeleteFunc(i.items[removed.Key], func(other *item) bool { return other == removed }); len(i.items[removed.Key]) == 0 {
+		delete(i.items, removed.Key)
+	}
+	owner, sender := removed.lane, removed.lane.source
+	i.addBytes(sender, -len(removed.Bytes)-itemOverheadBytes)
+	if removed.link.removeFromList(); owner.items.getFront() == nil {
+		delete(sender.lanesByKey, owner.laneKey)
+		owner.link.removeFromList()
+	}
+	if len(sender.lanesByKey) == 0 {
+		sender.link.removeFromList()
+	}
+}
+
+// takeItems removes about targetBytes from the lanes that isSelected selects, turnBytes of each source in turn.
+func (i *inbox) takeItems(targetBytes int, isSelected func(*lane) bool) (items []*item) {
+	// A full rotation in which no source has a selected lane ends the search.
+	for takenBytes, idleCount := 0, 0; takenBytes < targetBytes && idleCount < i.active.elements.Len(); {
+		sender := i.active.getFront()
+		i.active.pushBack(sender, &sender.link)
+		if sender.findLane(isSelected) == nil {
+			idleCount++
+			continue
 		}
-		queued := sender.firmItems[firm]
-		queued.batches = append(queued.batches, batch)
-		i.addCost(queued, len(batch.Bytes))
-	}
-	return true
-}
-
-func (i *inbox) appendItem(added *item) {
-	sender := added.sender
-	sender.queuedBytes += added.cost
-	i.queuedBytes += added.cost
-	if sender.items = append(sender.items, added); len(sender.items) == 1 {
-		i.ready = append(i.ready, sender)
-	}
-}
-
-// addCost changes the cost of a queued item by delta.
-func (i *inbox) addCost(queued *item, delta int) {
-	queued.cost += delta
-	queued.sender.queuedBytes += delta
-	i.queuedBytes += delta
-}
-
-// takeItems removes batches of about targetBytes, a few of each source in turn.
-func (i *inbox) takeItems(targetBytes int, now time.Duration) (items []item) {
-	for takenBytes := 0; takenBytes < targetBytes && len(i.ready) > 0; {
-		sender := i.ready[0]
-		first, isThrottled := sender.items[0], sender.isThrottled(now)
-		if !isThrottled {
-			prefix, jobBytes := first.takePrefix()
-			items, takenBytes = append(items, prefix), takenBytes+jobBytes
-			if sender.isRelay {
-				for _, batch := range prefix.batches {
-					i.addCost(first, -len(batch.Bytes))
-				}
-			}
+		idleCount = 0
+		for sender.debtBytes < turnBytes && sender.findLane(isSelected) != nil {
+			owner := sender.lanes.getFront()
+			sender.lanes.pushBack(owner, &owner.link)
+			taken := owner.items.getFront()
+			i.removeItem(taken)
+			items, takenBytes, sender.debtBytes = append(items, taken), takenBytes+len(taken.Bytes), sender.debtBytes+len(taken.Bytes)
 		}
-		if isThrottled || len(first.batches) == 0 {
-			i.addCost(first, -first.cost)
-			delete(sender.firmItems, first.firm)
-			sender.items[0], sender.items = nil, sender.items[1:]
-		} else if sender.isRelay {
-			sender.items = append(sender.items[1:], first)
-		}
-		if i.ready = i.ready[1:]; len(sender.items) > 0 {
-			i.ready = append(i.ready, sender)
-		}
+		sender.debtBytes = max(sender.debtBytes-turnBytes, 0)
 	}
 	return items
+}
+
+// findLane rotates the lanes until the first is one that isSelected selects, and returns it or nil.
+func (s *source) findLane(isSelected func(*lane) bool) *lane {
+	for range len(s.lanesByKey) {
+		first := s.lanes.getFront()
+		if isSelected(first) {
+			return first
+		}
+		s.lanes.pushBack(first, &first.link)
+	}
+	return nil
+}
+
+// removeObsoleteItems removes the expired items, and the sources that equal a new one.
+func (m *Mempool) removeObsoleteItems() {
+	for sender := range m.inbox.active.iterateValues() {
+		for owner := range sender.lanes.iterateValues() {
+			for front := owner.items.getFront(); front != nil && m.isExpired(front.arrival); front = owner.items.getFront() {
+				m.inbox.removeItem(front)
+			}
+		}
+	}
+	now := m.getNow()
+	// A running job may still mute a linked source.
+	maps.DeleteFunc(m.inbox.sources, func(key sourceKey, sender *source) bool {
+		return !sender.link.isLinked() && now >= sender.mutedUntil && sender.budget.GetRefillTime(now) == 0 && !m.config.Network.IsConnected(key.peer)
+	})
 }

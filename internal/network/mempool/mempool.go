@@ -1,41 +1,36 @@
-// Package mempool holds batches between their submission and their commit.
+// Package mempool holds bundles between their submission and their commit.
 //
-// An entry node keeps each submitted batch until it is committed or inadmissible, and sends it to the roots of
-// one tree of the overlay. A root verifies the batches that it relays, and a proposer those that it may take.
-// Every role is bounded, and fair between firms.
+// An entry node keeps each submitted bundle until it is committed or inadmissible, and sends it to the roots of one tree
+// of the overlay. Bundles of peers wait unverified. A root verifies only as many as it may relay, and a proposer as many
+// as it may take, in equal shares. No vote depends on the mempool. See journal/data-path-flow-control.md.
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	defaultMaxSubmittedBytes = 48 << 20
+	defaultMaxSubmittedBytes = 96 << 20
 	defaultMaxReceivedBytes  = 48 << 20
-
-	// A batch is overdue after maxQueueHeights. A firm's submissions are refused while it has more than maxOverdueBatches of
-	// them, or one and more than minBacklogBytes queued, so that overload causes refusals instead of latency.
-	maxQueueHeights   = 4
-	maxOverdueBatches = 64
-	minBacklogBytes   = 1 << 20
-	retryAfter        = 500 * time.Millisecond
+	retryAfter               = 500 * time.Millisecond
 )
 
 // ErrOverloaded matches every *OverloadedError.
 var ErrOverloaded = errors.New("mempool is overloaded")
 
-// OverloadedError reports that a firm's share of the queue is full. The batch was not stored.
+// OverloadedError reports that a firm's share of the memory is full. The bundle was not stored.
 type OverloadedError struct {
 	Firm        types.FirmID
 	QueuedBytes int
@@ -49,6 +44,17 @@ func (e *OverloadedError) Error() string {
 // Unwrap returns ErrOverloaded.
 func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 
+// Ledger is the committed state. Its methods are thread-safe, and do not call the Mempool.
+type Ledger interface {
+	// CheckBundle reports why the next block cannot include a bundle. It returns chain.ErrBatchEarly only if a later one may.
+	CheckBundle(*types.Bundle) error
+	// FindBatch returns the position at which a batch was executed.
+	FindBatch(id types.Hash) (types.Position, bool)
+	// HasDeadline reports whether a proposer may have to defer a bundle because of the block's time.
+	HasDeadline(*types.Bundle) bool
+	GetFirmCount() int
+}
+
 // Config holds the dependencies and limits of a Mempool. A zero limit selects its default.
 type Config struct {
 	Loop      eventloop.Loop
@@ -56,172 +62,115 @@ type Config struct {
 	Self      transport.PeerID
 	Overlay   *overlay.Overlay
 	Broadcast *broadcast.Service
-	// VerifyBatches is signatures.Verifier.VerifyBatches.
-	VerifyBatches func([]*types.Bundle) (invalidIndexes []int)
-	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
-	// must not call the Mempool.
-	CheckBatch func(*types.Bundle) error
-	// MaxSubmittedBytes bounds the batches submitted to this node. The default is 48 MiB.
+	Ledger    Ledger
+	// View is that of the next height to decide.
+	View *schedule.View
+	// VerifyBundles is signatures.Verifier.VerifyBundles.
+	VerifyBundles func([]*types.Bundle) (invalidIndexes []int)
+	// OnOmission, if set, receives each committed block that omits a bundle which it owed. It must not call the Mempool.
+	OnOmission func(*types.Header)
+	// MaxSubmittedBytes bounds the bundles submitted to this node. The default is 96 MiB.
 	MaxSubmittedBytes int
-	// MaxReceivedBytes bounds the verified batches forwarded to this node, and separately the
-	// unverified ones. The default is 48 MiB.
+	// MaxReceivedBytes bounds the verified bundles of peers, and separately the unverified ones that are outside the
+	// pool of Broadcast. The default is 48 MiB.
 	MaxReceivedBytes int
 }
 
-// Mempool is the batch queue of one node. All methods are thread-safe and take effect before they return.
+// Mempool is the bundle queue of one node. All methods are thread-safe and take effect before they return.
 type Mempool struct {
 	config Config
 
-	mutex            sync.Mutex
-	committedHeight  types.Height
-	round            Round
-	proposer         transport.PeerID
-	isAboutToPropose bool
-	entries          map[types.Hash]*entry
-	entriesByKey     map[broadcast.Key]*entry
-	// firms indexes firmQueues, which is in order of creation so that iteration is deterministic.
-	firms                                       map[types.FirmID]*firmQueue
-	firmQueues                                  []*firmQueue
-	submittedBytes, receivedBytes, relayedBytes int
+	mutex sync.Mutex
+	view  *schedule.View
+	round types.Round
+	// proposers holds the distinct proposers of this round and the next, and the probable ones of the next height's first two.
+	proposers []transport.PeerID
 
-	proposal   proposalPosition
-	forwarder  forwarder
+	store      store
 	inbox      inbox
+	forwarder  forwarder
+	draft      draft
+	meter      capacityMeter
+	audit      audit
 	statistics Statistics
 }
 
-// New returns an empty Mempool.
+// New returns an empty Mempool that listens to config.Broadcast.
 func New(config Config) *Mempool {
-	if config.MaxSubmittedBytes <= 0 {
-		config.MaxSubmittedBytes = defaultMaxSubmittedBytes
-	}
-	if config.MaxReceivedBytes <= 0 {
-		config.MaxReceivedBytes = defaultMaxReceivedBytes
-	}
-	return &Mempool{
-		config:  config,
-		entries: map[types.Hash]*entry{},
-		firms:   map[types.FirmID]*firmQueue{},
-		inbox:   inbox{queues: map[source]*sourceQueue{}},
-
-		entriesByKey: map[broadcast.Key]*entry{},
-	}
+	config.MaxSubmittedBytes = cmp.Or(config.MaxSubmittedBytes, defaultMaxSubmittedBytes)
+	config.MaxReceivedBytes = cmp.Or(config.MaxReceivedBytes, defaultMaxReceivedBytes)
+	m := &Mempool{config: config, view: config.View, proposers: listProposers(config.View, 0), store: newStore(), inbox: newInbox(), audit: newAudit()}
+	config.Broadcast.SetListener(m)
+	return m
 }
 
-// SubmitBundle stores a batch whose signatures the caller has verified, and forwards it until it is
-// committed or inadmissible. It returns nil for a batch that is already stored, the error of
-// CheckBatch, or an *OverloadedError.
-func (m *Mempool) SubmitBundle(batch *types.Bundle) error {
-	if err := m.config.CheckBatch(batch); err != nil {
-		return err
+func listProposers(view *schedule.View, round types.Round) (proposers []transport.PeerID) {
+	for _, index := range []int{view.GetProposer(round), view.GetProposer(round + 1), view.PredictNextProposer(0), view.PredictNextProposer(1)} {
+		if peer := view.Validators.GetValidator(index).NodeKey; !slices.Contains(proposers, peer) {
+			proposers = append(proposers, peer)
+		}
 	}
-	key := broadcast.NewBatch(batch.Bytes).Key
+	return proposers
+}
+
+func (m *Mempool) getNow() time.Duration { return m.config.Loop.GetMonotonicTime() }
+
+// timestamp is a monotonic time with the height that was being decided.
+type timestamp struct {
+	time   time.Duration
+	height types.Height
+}
+
+func (m *Mempool) getTimestamp() timestamp { return timestamp{m.getNow(), m.view.GetHeight()} }
+
+func (m *Mempool) isExpired(arrival timestamp) bool {
+	return broadcast.IsExpired(m.getNow()-arrival.time, m.view.GetHeight()-arrival.height)
+}
+
+// EnterRound reports a new height or round. The height's block is due at the monotonic time dueAt.
+func (m *Mempool) EnterRound(view *schedule.View, round types.Round, dueAt time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	existing := m.entriesByKey[key]
-	if existing != nil && existing.isSubmitted {
-		return nil
+	isNewHeight := view.GetHeight() != m.view.GetHeight()
+	m.view, m.round, m.proposers = view, round, listProposers(view, round)
+	m.resetDraft()
+	if isNewHeight {
+		m.removeObsoleteEntries()
+		m.removeObsoleteItems()
+		m.resendExpiredBundles()
 	}
-	queue, cost := m.getFirmQueue(batch), getCost(batch)
-	if m.isBacklogged(queue) || !ratelimit.FitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
-		m.statistics.RefusedBatches++
-		return &OverloadedError{Firm: queue.firm, QueuedBytes: queue.submittedBytes, RetryAfter: retryAfter}
-	}
-	if existing == nil {
-		existing = m.addEntry(batch, key)
-	}
-	existing.isSubmitted, existing.submitCommitCount = true, m.statistics.CommitCount
-	queue.submitted = append(queue.submitted, existing)
-	queue.submittedBytes += cost
-	m.submittedBytes += cost
-	m.statistics.SubmittedBatches++
-	m.scheduleForwarding()
-	return nil
+	m.startAuditRound(dueAt)
+	m.sendOverdueBundles()
+	m.startVerification()
 }
 
-func (m *Mempool) isBacklogged(queue *firmQueue) bool {
-	isOverdue := func(index int) bool {
-		return index < len(queue.submitted) && m.statistics.CommitCount-queue.submitted[index].submitCommitCount >= maxQueueHeights
-	}
-	return isOverdue(maxOverdueBatches) || (isOverdue(0) && queue.submittedBytes > minBacklogBytes)
-}
-
-// HandleCommit removes the batches of block, and the peers' batches that have outlived receivedLifetime. Call it
-// after the state behind CheckBatch has committed block, and before EnterRound. Heights may be skipped.
+// HandleCommit measures and judges block. Call it after the Ledger has committed block, and before EnterRound. Heights may be skipped.
 func (m *Mempool) HandleCommit(block *types.Block) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.committedHeight = max(m.committedHeight, block.GetHeight())
-	m.statistics.CommitCount++
-	// What a lost round or an unchosen block has streamed does not show what the network can commit.
-	for _, queue := range m.firmQueues {
-		queue.includedBytes = 0
-	}
-	if len(m.entries) > 0 {
-		for _, slice := range block.Slices {
-			for _, batch := range slice.Bundles {
-				if committed := m.entries[batch.GetDigest()]; committed != nil {
-					if committed.dispatch.attemptCount > 0 {
-						committed.queue.includedBytes += getCost(batch)
-					}
-					committed.isRemoved = true
-				}
-			}
+	var cost types.Work
+	for _, slice := range block.Slices {
+		for _, bundle := range slice.Bundles {
+			cost += getCost(bundle, &m.view.Parameters)
 		}
 	}
-	now := m.config.Loop.GetMonotonicTime()
-	// A running job may still mute a linked source.
-	maps.DeleteFunc(m.inbox.queues, func(from source, queue *sourceQueue) bool {
-		return len(queue.items) == 0 && queue.waste.GetRefillTime(now) == 0 && !m.config.Network.IsConnected(from.peer)
-	})
-	for _, queue := range m.firmQueues {
-		m.resizeWindow(queue)
-		for _, pending := range queue.all {
-			pending.isRemoved = pending.isRemoved || (!pending.isSubmitted && pending.expiryTime <= now)
-		}
-	}
-	if m.compactQueues(); m.submittedBytes > 0 {
-		m.config.Loop.Post(m.recheckBatches)
+	m.meter.addBlock(m.getNow(), cost)
+	if m.config.OnOmission != nil && m.omitsOwedBundle(block, cost) {
+		m.config.OnOmission(&block.Header)
 	}
 }
 
-// recheckBatches removes the submitted batches that have expired, lost their authority or were
-// committed at a skipped height.
-func (m *Mempool) recheckBatches() {
-	m.mutex.Lock()
-	var submitted []*entry
-	for _, queue := range m.firmQueues {
-		submitted = append(submitted, queue.submitted...)
-	}
-	m.mutex.Unlock()
-
-	var inadmissible []*entry
-	for _, pending := range submitted {
-		if m.config.CheckBatch(pending.batch) != nil {
-			inadmissible = append(inadmissible, pending)
-		}
-	}
-
+// HandleCommittedKeys implements broadcast.Listener.
+func (m *Mempool) HandleCommittedKeys(keys []broadcast.Key) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(inadmissible) > 0 {
-		for _, pending := range inadmissible {
-			pending.isRemoved = true
+	for _, key := range keys {
+		if committed := m.store.entries[key]; committed != nil {
+			m.removeEntry(committed)
 		}
-		m.statistics.ExpiredBatches += uint64(len(inadmissible))
-		m.compactQueues()
+		for len(m.inbox.items[key]) > 0 {
+			m.inbox.removeItem(m.inbox.items[key][0])
+		}
 	}
-	m.scheduleForwarding()
-}
-
-// Submit is SubmitBundle for a chain below protocol 4.
-func (m *Mempool) Submit(batch *types.Batch) error { return m.SubmitBundle(batch.AsLegacyBundle()) }
-
-// Round describes a height or round that the node has entered.
-type Round struct {
-	Height   types.Height
-	Number   types.Round
-	Proposer transport.PeerID
-	// IsAboutToPropose says that this node proposes this round, the next or the next height.
-	IsAboutToPropose bool
+	m.startVerification()
 }

@@ -1,46 +1,47 @@
 package mempool
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A forward message is: version (1 byte) | tree (1 byte) | length-prefixed batches to the end.
+// A forward message is: version (1 byte) | tree (1 byte) | length-prefixed bundles to the end.
 const (
-	messageVersion     = 2
+	messageVersion     = 3
 	messageHeaderBytes = 2
-	// noTree marks batches for a proposer, which nobody relays.
+	// noTree marks bundles for a proposer, which nobody relays.
 	noTree overlay.Tree = math.MaxUint8
 	// targetMessageBytes is the unit in which peers take turns at the receiver.
-	// Only a message of a single batch is larger.
+	// Only a message of a single bundle is larger.
 	targetMessageBytes = 64 << 10
 	// maxLengthPrefixBytes is the length of types.MaxBundleBytes as a variable-length integer.
 	maxLengthPrefixBytes = 3
 	maxMessageBytes      = messageHeaderBytes + maxLengthPrefixBytes + types.MaxBundleBytes
 )
 
-func getEncodedSize(batch *types.Bundle) int { return maxLengthPrefixBytes + len(batch.Bytes) }
+func getEncodedSize(bundle broadcast.Bundle) int { return maxLengthPrefixBytes + len(bundle.Bytes) }
 
-// encodeForwardMessage encodes a non-empty prefix of batches and returns the others.
-func encodeForwardMessage(tree overlay.Tree, batches []*types.Bundle) (payload []byte, remaining []*types.Bundle) {
-	size, count := messageHeaderBytes+getEncodedSize(batches[0]), 1
-	for ; count < len(batches) && size+getEncodedSize(batches[count]) <= targetMessageBytes; count++ {
-		size += getEncodedSize(batches[count])
+// encodeForwardMessage encodes a non-empty prefix of bundles and returns the others.
+func encodeForwardMessage(tree overlay.Tree, bundles []broadcast.Bundle) (payload []byte, remaining []broadcast.Bundle) {
+	size, count := messageHeaderBytes+getEncodedSize(bundles[0]), 1
+	for ; count < len(bundles) && size+getEncodedSize(bundles[count]) <= targetMessageBytes; count++ {
+		size += getEncodedSize(bundles[count])
 	}
 	payload = append(make([]byte, 0, size), messageVersion, byte(tree))
-	for _, batch := range batches[:count] {
-		payload = codec.AppendBytes(payload, batch.Bytes)
+	for _, bundle := range bundles[:count] {
+		payload = codec.AppendBytes(payload, bundle.Bytes)
 	}
-	return payload, batches[count:]
+	return payload, bundles[count:]
 }
 
-// forwardMessage aliases its payload.
 type forwardMessage struct {
 	tree    overlay.Tree
-	batches [][]byte
+	bundles []broadcast.Bundle
 }
 
 func decodeForwardMessage(payload []byte) (forwardMessage, error) {
@@ -51,9 +52,9 @@ func decodeForwardMessage(payload []byte) (forwardMessage, error) {
 			reader.Fail("message of %d bytes for tree %d exceeds the limits %d and %d", len(payload), message.tree, maxMessageBytes, overlay.TreeCount-1)
 		}
 		for reader.GetRemainingCount() > 0 && reader.GetError() == nil {
-			batch := reader.ReadBytes(types.MaxBundleBytes)
-			if message.batches = append(message.batches, batch); len(batch) < types.MinBatchBytes {
-				reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
+			bundle := reader.ReadBytes(types.MaxBundleBytes)
+			if message.bundles = append(message.bundles, broadcast.NewBundle(bytes.Clone(bundle))); len(bundle) < types.MinBatchBytes {
+				reader.Fail("bundle has %d bytes, expected at least %d", len(bundle), types.MinBatchBytes)
 			}
 		}
 		return message

@@ -1,25 +1,29 @@
 package mempool
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
 
 // Statistics holds the totals since New and the current size of a Mempool.
 type Statistics struct {
-	// SubmittedBatches and RefusedBatches count the batches that Submit stored and refused for overload.
-	SubmittedBatches, RefusedBatches uint64
-	// ForwardedBatches counts a batch once for each set of proposers that it was sent to.
-	ForwardedBatches uint64
-	// ReceivedBatches and DroppedBatches count the verified batches of peers that fit and exceeded their firm's share.
-	ReceivedBatches, DroppedBatches uint64
-	// OfferedBatches counts the overdue batches that this node has told proposers of.
-	OfferedBatches uint64
-	// TakenBatches counts the results of TakeBatches.
-	TakenBatches uint64
-	// ExpiredBatches counts the submitted batches that became inadmissible.
-	ExpiredBatches uint64
-	// DroppedMessages exceeded their peer's share. InvalidMessages were malformed or wrongly signed.
+	// SubmittedBundles and RefusedBundles count the bundles that SubmitBundle stored and refused for overload.
+	SubmittedBundles, RefusedBundles uint64
+	// ForwardedBundles counts a bundle once for each tree that it was sent to.
+	ForwardedBundles uint64
+	// ReceivedBundles and DroppedBundles count the bundles of peers that were verified and stored, and that were repeated or exceeded a share.
+	ReceivedBundles, DroppedBundles uint64
+	// OfferedBundles counts the overdue bundles that this node has told proposers of.
+	OfferedBundles uint64
+	// TakenBundles counts the results of TakeBundles.
+	TakenBundles uint64
+	// ExpiredBundles counts the submitted bundles that became inadmissible.
+	ExpiredBundles uint64
+	// DroppedMessages came from a throttled peer. InvalidMessages were malformed or wrongly signed.
 	DroppedMessages, InvalidMessages uint64
-	// CommitCount counts the calls of HandleCommit.
-	CommitCount uint64
+	// BlockBudget is the work of a full block of this node.
+	BlockBudget types.Work
 
 	PendingBatches                                 int
 	SubmittedBytes, ReceivedBytes, UnverifiedBytes int
@@ -30,15 +34,17 @@ func (m *Mempool) GetStatistics() Statistics {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	statistics := m.statistics
-	statistics.PendingBatches = len(m.entries)
-	statistics.SubmittedBytes, statistics.ReceivedBytes, statistics.UnverifiedBytes = m.submittedBytes, m.receivedBytes, m.inbox.queuedBytes
+	statistics.PendingBatches = len(m.store.batchCounts)
+	statistics.BlockBudget = m.getBudget()
+	statistics.SubmittedBytes, statistics.ReceivedBytes, statistics.UnverifiedBytes = m.forwarder.byteCount, m.store.receivedBytes, m.inbox.byteCount
 	return statistics
 }
 
 var (
-	batchesMetric         = prometheus.NewDesc("zuvaro_mempool_batches_total", "Batches by event.", []string{"event"}, nil)
+	bundlesMetric         = prometheus.NewDesc("zuvaro_mempool_batches_total", "Bundles by event.", []string{"event"}, nil)
 	droppedMessagesMetric = prometheus.NewDesc("zuvaro_mempool_dropped_messages_total", "Dropped forward messages by cause.", []string{"cause"}, nil)
-	pendingBatchesMetric  = prometheus.NewDesc("zuvaro_mempool_pending_batches", "Verified batches that are stored.", nil, nil)
+	pendingBatchesMetric  = prometheus.NewDesc("zuvaro_mempool_pending_batches", "Batches of the verified bundles that are stored.", nil, nil)
+	blockBudgetMetric     = prometheus.NewDesc("zuvaro_mempool_block_budget_work", "Work that this node can check in a block interval.", nil, nil)
 	queuedBytesMetric     = prometheus.NewDesc("zuvaro_mempool_queued_bytes", "Bytes charged to each queue.", []string{"queue"}, nil)
 )
 
@@ -56,16 +62,17 @@ func (m *Mempool) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge := func(description *prometheus.Desc, value int, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
 	}
-	emitCounter(batchesMetric, statistics.SubmittedBatches, "submitted")
-	emitCounter(batchesMetric, statistics.RefusedBatches, "refused")
-	emitCounter(batchesMetric, statistics.ForwardedBatches, "forwarded")
-	emitCounter(batchesMetric, statistics.ReceivedBatches, "received")
-	emitCounter(batchesMetric, statistics.DroppedBatches, "dropped")
-	emitCounter(batchesMetric, statistics.OfferedBatches, "offered")
-	emitCounter(batchesMetric, statistics.TakenBatches, "taken")
-	emitCounter(batchesMetric, statistics.ExpiredBatches, "expired")
+	emitCounter(bundlesMetric, statistics.SubmittedBundles, "submitted")
+	emitCounter(bundlesMetric, statistics.RefusedBundles, "refused")
+	emitCounter(bundlesMetric, statistics.ForwardedBundles, "forwarded")
+	emitCounter(bundlesMetric, statistics.ReceivedBundles, "received")
+	emitCounter(bundlesMetric, statistics.DroppedBundles, "dropped")
+	emitCounter(bundlesMetric, statistics.OfferedBundles, "offered")
+	emitCounter(bundlesMetric, statistics.TakenBundles, "taken")
+	emitCounter(bundlesMetric, statistics.ExpiredBundles, "expired")
 	emitCounter(droppedMessagesMetric, statistics.DroppedMessages, "queue_full")
 	emitCounter(droppedMessagesMetric, statistics.InvalidMessages, "invalid")
+	emitGauge(blockBudgetMetric, int(statistics.BlockBudget))
 	emitGauge(pendingBatchesMetric, statistics.PendingBatches)
 	emitGauge(queuedBytesMetric, statistics.SubmittedBytes, "submitted")
 	emitGauge(queuedBytesMetric, statistics.ReceivedBytes, "received")

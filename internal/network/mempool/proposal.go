@@ -2,78 +2,143 @@ package mempool
 
 import (
 	"cmp"
-	"encoding/binary"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// proposalPosition is the (height, round) that TakeBatches last served.
-type proposalPosition struct {
-	height     types.Height
-	round      types.Round
-	generation uint64
+// draft is this node's block of the current round.
+type draft struct {
+	number uint64
+	cost   types.Work
+	// signerCosts is by getSignerShare, as a voter counts it.
+	signerCosts map[shareKey]types.Work
+	hasBatch    map[types.Hash]bool
 }
 
-// TakeBatches returns verified batches that CheckBatch admits and that no earlier call for (height,
-// round) returned. They hold at most maxSignatures signatures and have a weight of at most
-// maxBytes. The firm with the smallest share of the proposal goes first. A firm whose next batch
-// exceeds the remaining budget is passed over, so some calls must offer more than
-// types.MaxBundleBytes.
-func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, maxSignatures int) []*types.Bundle {
+// CutRequest describes the next bundles of the block of Height and Round.
+type CutRequest struct {
+	Height types.Height
+	Round  types.Round
+	// BudgetFraction, from 0 to 1, is the part of the block that may be filled by now.
+	BudgetFraction float64
+	// IsDeferred, if set, selects bundles that this block must not include. It must not call the Mempool.
+	IsDeferred func(*types.Bundle) bool
+}
+
+// Cut is the result of TakeBundles.
+type Cut struct {
+	Bundles []*types.Bundle
+	// MaxAge is the longest time that one of Bundles has waited at this node.
+	MaxAge time.Duration
+	// HasBacklog says that a bundle waits for more of the budget, and IsVerifying that some are being verified.
+	HasBacklog, IsVerifying bool
+}
+
+func (m *Mempool) resetDraft() {
+	m.draft = draft{number: m.draft.number + 1}
+	m.store.unvisited = usage{maps.Clone(m.store.available.costs), m.store.available.totalCost}
+	for _, owner := range m.store.shares {
+		owner.next, owner.takenCost = owner.entries.getFront(), 0
+	}
+}
+
+// markVisited keeps the draft from visiting an entry of a share again.
+func (m *Mempool) markVisited(visited *entry) {
+	if visited.draftNumber != m.draft.number {
+		visited.draftNumber = m.draft.number
+		m.store.unvisited.removeEntry(visited)
+	}
+	for owner := m.store.sharesByKey[visited.shareKey]; owner.next != nil && owner.next.draftNumber == m.draft.number; {
+		owner.next = getValue[entry](owner.next.shareLink.element.Next())
+	}
+}
+
+// TakeBundles returns verified, admissible bundles that no earlier call of this round returned. All of them together fit a
+// block. It returns none if this node has left the round.
+func (m *Mempool) TakeBundles(request CutRequest) (cut Cut) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.proposal.height != height || m.proposal.round != round {
-		m.proposal = proposalPosition{height: height, round: round, generation: m.proposal.generation + 1}
-		for _, queue := range m.firmQueues {
-			queue.takeIndex, queue.arrivalIndex, queue.takenBytes = 0, 0, 0
-		}
+	if request.Height != m.view.GetHeight() || request.Round != m.round {
+		return cut
 	}
-	for _, queue := range m.firmQueues {
-		if queue.hasSkippedEntry {
-			queue.takeIndex, queue.arrivalIndex, queue.hasSkippedEntry = 0, 0, false
-		}
+	if m.draft.hasBatch == nil {
+		m.draft.signerCosts, m.draft.hasBatch = map[shareKey]types.Work{}, map[types.Hash]bool{}
 	}
-	var batches []*types.Bundle
-	maxBytes -= binary.MaxVarintLen32
-	for active := slices.Clone(m.firmQueues); len(active) > 0; {
-		queue := slices.MinFunc(active, func(left, right *firmQueue) int { return cmp.Compare(left.takenBytes, right.takenBytes) })
-		next := m.findTakeCandidate(queue, queue.allByArrival, &queue.arrivalIndex)
-		if next == nil || len(next.batch.Bytes)+binary.MaxVarintLen32 > maxBytes || len(next.batch.Batches)*len(next.batch.Batches[0].Signers) > maxSignatures {
-			active = slices.DeleteFunc(active, func(other *firmQueue) bool { return other == queue })
-			continue
-		}
-		next.takeGeneration = m.proposal.generation
-		if m.config.CheckBatch(next.batch) == nil {
-			batches = append(batches, next.batch)
-			queue.takenBytes += getCost(next.batch)
-			maxBytes -= len(next.batch.Bytes) + binary.MaxVarintLen32
-			maxSignatures -= len(next.batch.Batches) * len(next.batch.Batches[0].Signers)
-		}
-	}
-	m.statistics.TakenBatches += uint64(len(batches))
-	return batches
+	// What a block owes grows with its size.
+	m.takeOwedBundles(&request, &cut)
+	m.takeFairBundles(&request, &cut)
+	m.takeOwedBundles(&request, &cut)
+	m.startVerification()
+	cut.IsVerifying = m.inbox.jobCount > 0
+	m.statistics.TakenBundles += uint64(len(cut.Bundles))
+	return cut
 }
 
-// findTakeCandidate advances cursor to the first of entries, a list of queue, that the proposal may include.
-func (m *Mempool) findTakeCandidate(queue *firmQueue, entries []*entry, cursor *int) *entry {
-	for ; *cursor < len(entries); *cursor++ {
-		candidate := entries[*cursor]
-		// Validators lack a batch that waits for its firm's window. The cursor passes it, so the next call rewinds it.
-		if candidate.isSubmitted && candidate.dispatch.attemptCount == 0 && candidate.expiryTime == 0 {
-			queue.hasSkippedEntry = true
-			continue
-		}
-		if candidate.takeGeneration != m.proposal.generation && candidate.batch.Batches[0].CheckedHeight < m.proposal.height {
-			return candidate
+// takeOwedBundles applies the voters' own rule, so that what they have offered never counts against this node.
+func (m *Mempool) takeOwedBundles(request *CutRequest, cut *Cut) {
+	for previousCount := -1; previousCount < len(cut.Bundles); {
+		previousCount = len(cut.Bundles)
+		for offered := range m.store.offered.iterateValues() {
+			if offered.draftNumber != m.draft.number && m.isOwed(offered.Bundle, m.draft.signerCosts, m.draft.cost) {
+				m.takeEntry(offered, request, cut)
+			}
 		}
 	}
-	return nil
 }
 
-// IsAwaitingBatches reports whether a proposer has batches in verification.
-func (m *Mempool) IsAwaitingBatches() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.inbox.jobCount > 0
+// takeFairBundles always takes the bundle after which its share is smallest.
+func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
+	budget, maxCost := m.getBudget(), m.view.Parameters.MaxBlockWork
+	allowance := max(types.Work(request.BudgetFraction*float64(budget)), min(minBudget, budget))
+	equalShare := allowance / types.Work(m.config.Ledger.GetFirmCount())
+	for active := slices.Clone(m.store.shares); ; {
+		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil }); len(active) == 0 {
+			return
+		}
+		owner := slices.MinFunc(active, func(left, right *share) int {
+			return cmp.Compare(left.takenCost+left.next.cost, right.takenCost+right.next.cost)
+		})
+		blockCost := m.draft.cost + owner.next.cost
+		isWithinShare := owner.takenCost+owner.next.cost <= equalShare || m.hasSavedShare(owner, budget)
+		switch {
+		case owner.next.cost > maxCost: // No block can take it.
+			m.markVisited(owner.next)
+		case (blockCost <= allowance && !cut.HasBacklog) || (isWithinShare && blockCost <= types.Work(request.BudgetFraction*float64(maxCost))):
+			m.takeEntry(owner.next, request, cut)
+		default:
+			// The smaller bundles of larger shares must not use up the allowance that this one waits for.
+			cut.HasBacklog = cut.HasBacklog || blockCost <= budget
+			active = slices.DeleteFunc(active, func(other *share) bool { return other == owner })
+		}
+	}
+}
+
+// hasSavedShare reports whether the first bundle of owner has waited for as many heights as its cost takes at an equal share.
+// So a bundle of any size commits, but its size gains its firm nothing.
+func (m *Mempool) hasSavedShare(owner *share, budget types.Work) bool {
+	heightCount := types.Work(m.view.GetHeight() - owner.frontHeight)
+	return owner.next == owner.entries.getFront() && m.draft.cost <= budget && owner.next.cost*types.Work(len(m.store.shares)) <= heightCount*budget
+}
+
+func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
+	m.markVisited(taken)
+	cost := getCost(taken.Bundle, &m.view.Parameters)
+	hasNewBatch := slices.ContainsFunc(taken.Batches, func(batch *types.Batch) bool {
+		_, isCommitted := m.config.Ledger.FindBatch(batch.ID)
+		return !isCommitted && !m.draft.hasBatch[batch.ID]
+	})
+	if !hasNewBatch || m.draft.cost+cost > m.view.Parameters.MaxBlockWork || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
+		(request.IsDeferred != nil && request.IsDeferred(taken.Bundle)) {
+		return
+	}
+	for _, batch := range taken.Batches {
+		m.draft.hasBatch[batch.ID] = true
+	}
+	m.draft.cost += cost
+	m.draft.signerCosts[getSignerShare(taken.Bundle)] += cost
+	m.store.sharesByKey[taken.shareKey].takenCost += cost
+	cut.Bundles, cut.MaxAge = append(cut.Bundles, taken.Bundle), max(cut.MaxAge, m.getNow()-taken.arrival.time)
 }

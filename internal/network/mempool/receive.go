@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -16,275 +17,258 @@ import (
 
 const (
 	maxVerificationJobs = 2
-	// targetJobBytes is about one time slice of the Go scheduler. On a busy proposer every job waits for a
-	// time slice of block execution, so shorter jobs leave the inbox unverified when the block is cut.
-	targetJobBytes = 512 << 10
+	// A job has jobBytesPerWork for each unit of the block budget, so it takes about a thirtieth of a block interval on any machine.
+	jobBytesPerWork = 1
+	// A node that proposes later verifies 1/lookaheadDivisor of a block in advance, because its block can be due at once.
+	lookaheadDivisor = 4
 	// maxHeightsAhead is how far above this node's last commit a received batch's checked height may be.
 	maxHeightsAhead = 4
-	// maxRelayedBytes bounds, for each tree of which this node is a root, the uncommitted batches that it has relayed.
-	maxRelayedBytes = 8 << 20
-	// receivedLifetime is how long a batch of a peer is kept. It is below the pool's, so that a root relays it again
-	// when the entry node sends it again.
-	receivedLifetime = broadcast.PoolLifetime / 2
-	// A malformed batch or an invalid signature mutes an entry node, which has verified what it sends, for
-	// entryMutePeriod. A relay may be honest, and is muted only for relayMutePeriod.
-	entryMutePeriod = 30 * time.Second
+	// A malformed bundle or an invalid signature mutes a source that has verified what it sends for mutePeriod.
+	// A relay may be honest, so its bundles only wait for relayMutePeriod.
+	mutePeriod      = 30 * time.Second
 	relayMutePeriod = time.Second
 )
 
-// receivedBatch is a batch of a peer on its way through a verification job.
-type receivedBatch struct {
-	broadcast.Batch
-	sender *sourceQueue
-	tree   overlay.Tree
-	// decoded is nil until the batch is decoded, and stays nil for one that is stored already.
-	decoded *types.Bundle
-}
-
-// HandleMessage queues the message of an entry node for verification in the background. It drops the message if the
-// share of peer is full, or if this node is neither the root nor the proposer that peer takes it for.
+// HandleMessage queues the bundles of an entry node. It ignores the messages of another release.
 func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	tree := noTree
-	if len(payload) >= messageHeaderBytes && m.config.Overlay.GetTopology().RootTrees.Contains(overlay.Tree(payload[1])) {
-		tree = overlay.Tree(payload[1])
-	}
-	if tree != noTree || m.isAboutToPropose {
-		m.pushItem(source{peer: peer}, item{tree: tree, payload: payload, cost: len(payload)})
-	}
-}
-
-// HandlePooledBatches is broadcast.Config.OnBatches. A proposer verifies the batches that are new to it.
-func (m *Mempool) HandlePooledBatches(peer transport.PeerID, batches []broadcast.Batch, isProposing bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.submittedBytes > 0 {
-		m.markEchoed(batches)
-	}
-	if isProposing {
-		m.verifyPooledBatches(peer, batches, func(*entry) {})
-	}
-}
-
-// verifyPooledBatches queues the batches that are not stored, and passes the entries of the others to visitStored. It requires m.mutex.
-func (m *Mempool) verifyPooledBatches(peer transport.PeerID, batches []broadcast.Batch, visitStored func(*entry)) {
-	next, expiryTime := item{tree: noTree}, m.config.Loop.GetMonotonicTime()+receivedLifetime
-	for index, batch := range batches {
-		if known := m.entriesByKey[batch.Key]; known != nil {
-			known.expiryTime = expiryTime
-			visitStored(known)
-		} else {
-			next.batches, next.cost = append(next.batches, batch), next.cost+len(batch.Bytes)
-		}
-		if next.cost >= targetMessageBytes || (next.cost > 0 && index == len(batches)-1) {
-			m.pushItem(source{peer: peer, isRelay: true}, next)
-			next = item{tree: noTree}
-		}
-	}
-}
-
-func (m *Mempool) pushItem(from source, added item) {
-	if m.inbox.push(from, added, m.config.Loop.GetMonotonicTime(), m.config.MaxReceivedBytes) {
-		m.startVerification()
-	} else {
+	isThrottled := m.getSource(peer, entrySource).isThrottled(m.getNow())
+	if isThrottled {
 		m.statistics.DroppedMessages++
 	}
+	m.mutex.Unlock()
+	if isThrottled || len(payload) == 0 || payload[0] != messageVersion {
+		return
+	}
+	message, err := decodeForwardMessage(payload)
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	sender := m.getSource(peer, entrySource)
+	if err != nil {
+		m.muteSource(sender)
+		return
+	}
+	if !m.config.Overlay.GetTopology().RootTrees.Contains(message.tree) {
+		message.tree = noTree
+	}
+	for _, bundle := range message.bundles {
+		m.pushItem(sender, message.tree, bundle)
+	}
+	m.startVerification()
 }
 
-// startVerification verifies the next items together. Items accumulate while the jobs
-// run, so the jobs grow, and get cheaper for each signature, with the load.
-func (m *Mempool) startVerification() {
-	if m.inbox.jobCount == maxVerificationJobs {
-		return
+// HandlePooledBundles implements broadcast.Listener.
+func (m *Mempool) HandlePooledBundles(peer transport.PeerID, bundles []broadcast.Bundle) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, bundle := range bundles {
+		if known := m.store.entries[bundle.Key]; known == nil {
+			m.pushItem(m.getSource(peer, poolSource), noTree, bundle)
+		} else if known.submission != nil {
+			m.handleEcho(known)
+		}
 	}
-	items := m.inbox.takeItems(targetJobBytes, m.config.Loop.GetMonotonicTime())
-	if len(items) == 0 {
-		return
+	m.startVerification()
+}
+
+// HandleOfferedBundles implements broadcast.Listener.
+func (m *Mempool) HandleOfferedBundles(peer transport.PeerID, bundles []broadcast.Bundle) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	sender := m.getSource(peer, offerSource)
+	for _, bundle := range bundles {
+		if sender.isThrottled(m.getNow()) || sender.budget.GetDelay(m.getNow(), limits.AcceptedOfferBurst) > 0 {
+			break
+		}
+		sender.budget.Spend(m.getNow(), ratelimit.GetCost(len(bundle.Bytes), limits.AcceptedOfferBytesPerSecond))
+		if known := m.store.entries[bundle.Key]; known != nil {
+			m.markOffered(known)
+		} else {
+			m.pushItem(sender, noTree, bundle)
+		}
+	}
+	m.startVerification()
+}
+
+func (m *Mempool) markOffered(offered *entry) {
+	m.addToShare(offered)
+	offered.offerHeight = m.view.GetHeight()
+	m.store.offered.pushBack(offered, &offered.offerLink)
+}
+
+// startVerification verifies the items that this node has a use for. Items accumulate while the jobs run, so the jobs grow,
+// and get cheaper for each signature, with the load.
+func (m *Mempool) startVerification() {
+	for m.inbox.jobCount < maxVerificationJobs && m.inbox.active.getFront() != nil {
+		isSelected := m.newLaneFilter()
+		if isSelected == nil {
+			return
+		}
+		items := m.inbox.takeItems(jobBytesPerWork*int(max(m.getBudget(), minBudget)), isSelected)
+		if len(items) == 0 {
+			return
+		}
+		m.startJob(items, nil)
+	}
+}
+
+// newLaneFilter returns the test of whether a lane's next bundle can be relayed or proposed soon, or nil if none can.
+func (m *Mempool) newLaneFilter() func(*lane) bool {
+	topology, proposerIndex := m.config.Overlay.GetTopology(), slices.Index(m.proposers, m.config.Self)
+	if proposerIndex < 0 && (topology.RootTrees == 0 || m.inbox.byteCount == 0) {
+		return nil
+	}
+	now, budget, blockedTrees := m.getNow(), m.getBudget(), m.findBlockedTrees(topology)
+	lookahead := budget
+	if proposerIndex > 0 {
+		lookahead /= lookaheadDivisor
+	}
+	return func(candidate *lane) bool {
+		switch {
+		case candidate.source.isThrottled(now):
+			return false
+		case candidate.tree != noTree:
+			return !blockedTrees.Contains(candidate.tree) && m.store.relayed.hasSpace(candidate.origin, budget*types.Work(bits.OnesCount8(uint8(topology.RootTrees))))
+		default:
+			return proposerIndex >= 0 && (candidate.source.kind == offerSource || m.store.unvisited.hasSpace(candidate.origin, lookahead))
+		}
+	}
+}
+
+// findBlockedTrees returns the trees whose links to this root's children are busy, and polls them.
+func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.TreeSet) {
+	for tree := range overlay.Tree(overlay.TreeCount) {
+		if topology.RootTrees.Contains(tree) && m.areLinksBusy(topology.Children[tree], transport.Broadcast) {
+			blocked.Add(tree)
+		}
+	}
+	if blocked != 0 && !m.inbox.isPollScheduled {
+		m.inbox.isPollScheduled = true
+		m.postLockedAfter(forwardInterval, func() {
+			m.inbox.isPollScheduled = false
+			m.startVerification()
+		})
+	}
+	return blocked
+}
+
+func (m *Mempool) postLockedAfter(delay time.Duration, task func()) {
+	m.config.Loop.PostAfter(delay, func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		task()
+	})
+}
+
+// verdict is the result of a job for one key. bundle is nil unless it is valid and admissible.
+type verdict struct {
+	bundle    *types.Bundle
+	isInvalid bool
+}
+
+// startJob verifies items in the background, admits them, and then calls done, if it is set, under m.mutex.
+func (m *Mempool) startJob(items []*item, done func()) {
+	verdicts := map[broadcast.Key]verdict{}
+	var unknown []broadcast.Bundle
+	for _, next := range items {
+		if known := m.store.entries[next.Key]; known != nil {
+			verdicts[next.Key] = verdict{bundle: known.Bundle}
+		} else if _, isListed := verdicts[next.Key]; !isListed {
+			verdicts[next.Key], unknown = verdict{}, append(unknown, next.Bundle)
+		}
 	}
 	m.inbox.jobCount++
-	m.config.Loop.RunInBackground(func() {
-		m.admitBatches(m.verifyBatches(m.decodeBatches(m.splitItems(items))))
+	m.meter.addActivity(m.getNow(), 1)
+	maxCheckedHeight := m.view.GetHeight() - 1 + maxHeightsAhead
+	m.config.Loop.RunInBackground(func() { m.verifyBundles(unknown, maxCheckedHeight, verdicts) }, func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.inbox.jobCount--
+		m.meter.addActivity(m.getNow(), -1)
+		if m.admitItems(items, verdicts); done != nil {
+			done()
+		}
 		m.startVerification()
-	}, nil)
+	})
 }
 
-func (m *Mempool) splitItems(items []item) (received []receivedBatch) {
-	for _, next := range items {
-		if next.payload != nil {
-			m.muteSource(next.sender)
-		}
-		for _, batch := range next.batches {
-			if next.lacksKeys {
-				batch = broadcast.NewBatch(batch.Bytes)
-			}
-			received = append(received, receivedBatch{Batch: batch, sender: next.sender, tree: next.tree})
-		}
-	}
-	return received
-}
-
-// decodeBatches decodes the batches that are not stored, and drops those that could not be, before any signature is checked.
-func (m *Mempool) decodeBatches(received []receivedBatch) (kept []receivedBatch) {
-	isSeen := map[broadcast.Key]bool{}
-	for _, next := range received {
-		m.mutex.Lock()
-		isKnown, isThrottled := m.entriesByKey[next.Key] != nil || isSeen[next.Key], next.sender.isThrottled(m.config.Loop.GetMonotonicTime())
-		m.mutex.Unlock()
-		if isThrottled {
+// verifyBundles sets the verdicts of encoded. It checks no signature of a bundle that the next blocks cannot include.
+// It runs without m.mutex.
+func (m *Mempool) verifyBundles(encoded []broadcast.Bundle, maxCheckedHeight types.Height, verdicts map[broadcast.Key]verdict) {
+	var bundles []*types.Bundle
+	var keys []broadcast.Key
+	for _, next := range encoded {
+		bundle, err := types.DecodeBundle(next.Bytes)
+		if err != nil {
+			verdicts[next.Key] = verdict{isInvalid: true}
 			continue
 		}
-		if !isKnown {
-			var err error
-			if next.decoded, err = types.DecodeBundle(next.Bytes); err != nil {
-				m.muteSource(next.sender)
-				m.config.Broadcast.ReportInvalidBatch(next.Key)
-				continue
-			}
-			if !m.checkAdmission(&next) {
-				continue
-			}
-		}
-		isSeen[next.Key], kept = true, append(kept, next)
-	}
-	return kept
-}
-
-// checkAdmission reports whether the next blocks can include a decoded batch and its firm has space, and charges its source if not.
-func (m *Mempool) checkAdmission(received *receivedBatch) bool {
-	err := m.config.CheckBatch(received.decoded)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if errors.Is(err, chain.ErrBatchEarly) && received.decoded.Batches[0].CheckedHeight <= m.committedHeight+maxHeightsAhead {
-		err = nil
-	}
-	if err == nil && m.hasReceivedSpace(received) {
-		return true
-	}
-	if err == nil {
-		m.statistics.DroppedBatches++
-	}
-	// A relay cannot know what a block has just taken, or how much space this node has.
-	if !received.sender.isRelay || (err != nil && !errors.Is(err, chain.ErrBatchCommitted)) {
-		received.sender.chargeWaste(m.config.Loop.GetMonotonicTime(), len(received.Bytes))
-	}
-	return false
-}
-
-// hasReceivedSpace keeps space for the batches that the next block can take. Voters refuse a block that omits one, so a
-// firm that could fill its share with others would cost an honest proposer its round.
-func (m *Mempool) hasReceivedSpace(received *receivedBatch) bool {
-	batch, limit := received.decoded, m.config.MaxReceivedBytes
-	if batch.Batches[0].CheckedHeight > m.committedHeight {
-		limit /= 2
-	}
-	fitsShare := func() bool {
-		return ratelimit.FitsFairShare(getCost(batch), m.getFirmQueue(batch).receivedBytes, m.receivedBytes, limit)
-	}
-	if !fitsShare() {
-		m.removeInadmissible(m.getFirmQueue(batch))
-	}
-	return fitsShare() && (received.tree == noTree || m.hasRelaySpace(m.getFirmQueue(batch), batch))
-}
-
-// removeInadmissible removes the peers' batches of queue that no block can take any more, once after each commit.
-func (m *Mempool) removeInadmissible(queue *firmQueue) {
-	if queue.checkedCommitCount == m.statistics.CommitCount {
-		return
-	}
-	queue.checkedCommitCount = m.statistics.CommitCount
-	hasRemoved := false
-	for _, pending := range queue.all {
-		if err := m.config.CheckBatch(pending.batch); err != nil && !pending.isSubmitted && !errors.Is(err, chain.ErrBatchEarly) {
-			pending.isRemoved, hasRemoved = true, true
+		isFarAhead := func(batch *types.Batch) bool { return batch.CheckedHeight > maxCheckedHeight }
+		if err := m.config.Ledger.CheckBundle(bundle); err == nil || (errors.Is(err, chain.ErrBatchEarly) && !slices.ContainsFunc(bundle.Batches, isFarAhead)) {
+			verdicts[next.Key], bundles, keys = verdict{bundle: bundle}, append(bundles, bundle), append(keys, next.Key)
 		}
 	}
-	if hasRemoved {
-		m.compactQueues()
+	for _, index := range m.config.VerifyBundles(bundles) {
+		verdicts[keys[index]] = verdict{isInvalid: true}
 	}
 }
 
-func (m *Mempool) hasRelaySpace(queue *firmQueue, batch *types.Bundle) bool {
-	limit := maxRelayedBytes * bits.OnesCount8(uint8(m.config.Overlay.GetTopology().RootTrees))
-	return ratelimit.FitsFairShare(getCost(batch), queue.relayedBytes, m.relayedBytes, limit)
-}
-
-// verifyBatches drops the decoded batches that have an invalid signature.
-func (m *Mempool) verifyBatches(received []receivedBatch) []receivedBatch {
-	var batches []*types.Bundle
-	var indexes []int
-	for index, next := range received {
-		if next.decoded != nil {
-			batches, indexes = append(batches, next.decoded), append(indexes, index)
-		}
-	}
-	for _, invalid := range m.config.VerifyBatches(batches) {
-		m.muteSource(received[indexes[invalid]].sender)
-		m.config.Broadcast.ReportInvalidBatch(received[indexes[invalid]].Key)
-		received[indexes[invalid]].sender = nil
-	}
-	return slices.DeleteFunc(received, func(next receivedBatch) bool { return next.sender == nil })
-}
-
-func (m *Mempool) muteSource(sender *sourceQueue) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now, period := m.config.Loop.GetMonotonicTime(), entryMutePeriod
-	if sender.isRelay {
+func (m *Mempool) muteSource(sender *source) {
+	now, period := m.getNow(), mutePeriod
+	if sender.kind == poolSource {
 		period = relayMutePeriod
 	}
-	if !sender.isThrottled(now) {
+	if now >= sender.mutedUntil {
 		m.statistics.InvalidMessages++
 	}
-	sender.mute(now, period)
+	sender.mutedUntil = now + period
 }
 
-// admitBatches stores verified batches, and relays those that came to this node as a root.
-func (m *Mempool) admitBatches(verified []receivedBatch) {
-	var relayed [overlay.TreeCount][]broadcast.Batch
-	m.mutex.Lock()
-	now := m.config.Loop.GetMonotonicTime()
-	for _, received := range verified {
-		stored := m.entriesByKey[received.Key]
-		if isNew := stored == nil && received.decoded != nil; isNew && m.hasReceivedSpace(&received) {
-			stored = m.addEntry(received.decoded, received.Key)
-			stored.expiryTime = now + receivedLifetime
-			stored.queue.receivedBytes += getCost(stored.batch)
-			m.receivedBytes += getCost(stored.batch)
-			m.statistics.ReceivedBatches++
-			if received.tree == noTree {
-				continue
+// admitItems stores the valid bundles, and relays those that came to this node as a root.
+func (m *Mempool) admitItems(items []*item, verdicts map[broadcast.Key]verdict) {
+	var relayed [overlay.TreeCount][]broadcast.Bundle
+	for _, received := range items {
+		sender, tree, result := received.lane.source, received.lane.tree, verdicts[received.Key]
+		stored := m.storeItem(received, result.bundle)
+		switch {
+		case result.isInvalid:
+			m.muteSource(sender)
+			m.config.Broadcast.ReportInvalidBundle(received.Key)
+		case stored == nil || (tree != noTree && stored.relayedTrees.Contains(tree)):
+			m.chargeWaste(sender, len(received.Bytes))
+		case sender.kind == offerSource:
+			m.markOffered(stored)
+		case tree != noTree:
+			if stored.relayedTrees == 0 {
+				m.store.relayed.addEntry(stored)
 			}
-		}
-		if stored != nil && received.tree != noTree && m.markRelayed(stored, received.tree) {
-			relayed[received.tree] = append(relayed[received.tree], stored.getBroadcastBatch())
-		} else if !received.sender.isRelay {
-			received.sender.chargeWaste(now, len(received.Bytes))
+			stored.relayedTrees.Add(tree)
+			relayed[tree] = append(relayed[tree], stored.getEncoded())
 		}
 	}
-	m.mutex.Unlock()
-	for tree, batches := range relayed {
-		if len(batches) > 0 {
-			m.config.Broadcast.Relay(overlay.Tree(tree), batches)
+	for tree, bundles := range relayed {
+		if len(bundles) > 0 {
+			m.config.Broadcast.Relay(overlay.Tree(tree), bundles)
 		}
 	}
 }
 
-// markRelayed reports whether stored is to be relayed down tree: once, and within its firm's share.
-func (m *Mempool) markRelayed(stored *entry, tree overlay.Tree) bool {
-	if stored.relayedTrees.Contains(tree) {
-		return false
-	}
-	if stored.relayedTrees == 0 {
-		if !m.hasRelaySpace(stored.queue, stored.batch) {
-			return false
+// storeItem returns the entry of received, or nil if verified is nil or its origin has filled its share of the memory.
+func (m *Mempool) storeItem(received *item, verified *types.Bundle) *entry {
+	stored := m.store.entries[received.Key]
+	if stored == nil && verified != nil {
+		if received.lane.source.kind != offerSource &&
+			!ratelimit.FitsFairShare(len(received.Bytes), m.store.originBytes[received.lane.origin], m.store.receivedBytes, m.config.MaxReceivedBytes) {
+			m.statistics.DroppedBundles++
+			return nil
 		}
-		stored.queue.relayedBytes += getCost(stored.batch)
-		m.relayedBytes += getCost(stored.batch)
+		stored = m.addEntry(verified, received.Key)
+		stored.arrival = received.arrival
+		m.statistics.ReceivedBundles++
 	}
-	stored.relayedTrees.Add(tree)
-	return true
+	if stored != nil {
+		m.addToShare(stored)
+	}
+	return stored
 }

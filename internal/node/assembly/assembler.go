@@ -1,4 +1,4 @@
-// Package assembly turns parts into validated, executed blocks, and a proposer's batches into parts.
+// Package assembly turns parts into validated, executed blocks, and a proposer's bundles into parts.
 // Slices are verified and executed as they stream in, so little work is left when the proposal arrives.
 package assembly
 
@@ -39,8 +39,8 @@ type Config struct {
 	Evidence  EvidenceSource
 	// VerifyBundles is signatures.Verifier.VerifyBundles.
 	VerifyBundles func([]*types.Bundle) (invalidIndexes []int)
-	// CheckAttesters is chain.State.CheckAttesters.
-	CheckAttesters func(*types.Bundle) error
+	// OnChecking is told when the assembler starts and stops having slices to verify or execute.
+	OnChecking func(isChecking bool)
 	// OnChecked receives the verdict on a loaded block. block is nil if its parts do not decode.
 	OnChecked func(header *types.Header, block *types.Block, check consensus.BlockCheck)
 	// OnExecuted receives the result that Execute asked for.
@@ -52,7 +52,8 @@ type Assembler struct {
 	config Config
 	work   *heightWork
 	// jobCount is the number of running background jobs that prepare slices.
-	jobCount int
+	jobCount   int
+	isChecking bool
 	// receivedPayload is the payload hash of the last loaded block that had all its parts.
 	receivedPayload  atomic.Pointer[types.Hash]
 	executedRowCount atomic.Uint64
@@ -137,6 +138,7 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 
 // Load collects the parts of manifest, pulling missing ones from sources, and reports to OnChecked.
 func (a *Assembler) Load(manifest *types.Manifest, sources []transport.PeerID, isStreamed bool) {
+	a.config.Mempool.HandleProposal(&manifest.Header)
 	a.postAtHeight(manifest.Header.Context.Height, func(work *heightWork) {
 		missing := slices.DeleteFunc(getPartHashes(manifest), func(hash types.Hash) bool { return work.parts[hash] != nil })
 		if known := work.findLoad(manifest.Header.Payload.GetHash()); len(missing) > 0 && (known == nil || known.check == nil) {

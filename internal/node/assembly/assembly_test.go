@@ -31,6 +31,11 @@ func (emptyEvidence) VerifyEvidence(*schedule.View, []types.Evidence) error { re
 func (emptyEvidence) HasOverdueEvidence(*schedule.View) bool                { return false }
 func (emptyEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { return nil }
 
+type testLedger struct{ *chain.State }
+
+func (testLedger) HasDeadline(*types.Bundle) bool { return false }
+func (l testLedger) GetFirmCount() int            { return len(l.GetFirms()) }
+
 // harness is the assembler of round 0's proposer, without peers.
 type harness struct {
 	fixture   *chaintest.Fixture
@@ -58,15 +63,16 @@ func newHarness() *harness {
 	})
 	h.mempool = mempool.New(mempool.Config{
 		Overlay: trees, Broadcast: service,
-		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBatches: h.verifier.VerifyBundles, CheckBatch: state.CheckBundle,
+		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBundles: h.verifier.VerifyBundles, Ledger: testLedger{state}, View: h.view,
 	})
 	h.assembler = assembly.New(assembly.Config{
 		Loop: h.process.NewLoop(), State: state, Store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1})),
 		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{}, VerifyBundles: h.verifier.VerifyBundles,
-		CheckAttesters: state.CheckAttesters,
-		OnChecked:      func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
-		OnExecuted:     func(result *chain.Result) { h.results = append(h.results, result) },
+		OnChecking: func(bool) {},
+		OnChecked:  func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
+		OnExecuted: func(result *chain.Result) { h.results = append(h.results, result) },
 	})
+	trees.SetView(h.view)
 	service.SetView(h.view)
 	h.assembler.SetView(h.view)
 	return h

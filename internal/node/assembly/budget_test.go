@@ -10,7 +10,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -42,18 +41,17 @@ func TestBuilderStopsAtTheWorkLimit(t *testing.T) {
 func TestBatchesThatTheBuilderDropsHideNoLaterOne(t *testing.T) {
 	h := newHarness()
 	loop, isIncluded := h.process.NewLoop(), false
-	h.mempool.EnterRound(mempool.Round{Height: 1, IsAboutToPropose: true})
 	h.scheduler.RunFor(time.Second)
 	transfer := chaintest.NewTransfer(0, 1, 1, "last")
 	row := action.GroupRow{Debit: 0, Credit: 1, Amount: 1, Asset: transfer.Asset}
 	expiring := &action.PostGroup{Rows: slices.Repeat([]action.GroupRow{row}, types.MaxGroupTransfers), Deadline: h.view.Context.ParentTime + 1}
-	var pooled []broadcast.Batch
+	var pooled []broadcast.Bundle
 	for weight := 0; weight < 2*types.MaxSliceBytes; {
 		post := h.fixture.SignAction(chaintest.GetSigners(0)[0], 0, strconv.Itoa(weight), expiring)
-		pooled, weight = append(pooled, broadcast.NewBatch(chaintest.NewBundle(h.view, post).Bytes)), weight+post.GetWeight()
+		pooled, weight = append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, post).Bytes)), weight+post.GetWeight()
 	}
 	last := h.fixture.SignTransfers(0, 0, transfer)
-	h.mempool.HandlePooledBatches(transport.PeerID{1}, append(pooled, broadcast.NewBatch(chaintest.NewBundle(h.view, last).Bytes)), true)
+	h.mempool.HandlePooledBundles(transport.PeerID{1}, append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, last).Bytes)))
 	if h.scheduler.RunFor(time.Second); h.mempool.GetStatistics().PendingBatches != len(pooled)+1 {
 		t.Fatalf("the mempool holds %d batches, expected %d", h.mempool.GetStatistics().PendingBatches, len(pooled)+1)
 	}

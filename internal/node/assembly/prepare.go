@@ -29,6 +29,7 @@ func (a *Assembler) startJobs(work *heightWork) {
 		for byteCount := 0; byteCount < targetJobBytes && len(work.queue) > 0; work.queue = work.queue[1:] {
 			entries, byteCount = append(entries, work.queue[0]), byteCount+len(work.queue[0].data)
 		}
+		a.setChecking(true)
 		a.config.Loop.RunInBackground(func() {
 			a.decodeSlices(work.view.GetHeight(), entries)
 			a.verifySlices(entries)
@@ -38,7 +39,17 @@ func (a *Assembler) startJobs(work *heightWork) {
 				entry.isPrepared = true
 			}
 			a.advanceWork()
+			// A later task follows the execution in simulated time too.
+			a.config.Loop.Post(func() { a.setChecking(a.jobCount > 0) })
 		})
+	}
+}
+
+func (a *Assembler) setChecking(isChecking bool) {
+	if a.isChecking != isChecking {
+		a.isChecking = isChecking
+		a.config.Mempool.HandleChecking(isChecking)
+		a.config.OnChecking(isChecking)
 	}
 }
 
@@ -48,10 +59,9 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 			entry.slice, entry.err = types.ReadSlice(codec.NewReader(entry.data), entry.hash)
 		}
 		for index := 0; entry.err == nil && index < len(entry.slice.Bundles); index++ {
-			entry.err = a.config.CheckAttesters(entry.slice.Bundles[index])
+			entry.err = a.config.State.CheckAttesters(entry.slice.Bundles[index])
 		}
 		if entry.err == nil {
-			a.config.Mempool.MarkIncluded(height, entry.slice)
 			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
 			_ = a.config.Store.AppendSlice(height, entry.slice)
 		}

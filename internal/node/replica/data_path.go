@@ -21,43 +21,44 @@ func (r *Replica) buildDataPath() {
 	r.Overlay = overlay.New(overlay.Config{Loop: relayLoop, Network: transport.RemoveQuorumDelay(network), Self: self})
 	r.Broadcast = broadcast.New(broadcast.Config{
 		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
-		OnBatches: func(source transport.PeerID, batches []broadcast.Batch, isProposing bool) {
-			r.Mempool.HandlePooledBatches(source, batches, isProposing)
-		},
+		GetPeerFirm: r.getPeerFirm,
 	})
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
 		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self,
-		VerifyBatches: r.Signatures.VerifyBundles, CheckBatch: r.checkBatch,
+		Ledger: mempoolLedger{r.State, r.config.IgnoresAttestations}, View: r.view, VerifyBundles: r.Signatures.VerifyBundles, OnOmission: r.ReportOmission,
 	})
 }
 
-// checkBatch also checks the attestations of an early batch, because the mempool keeps such a batch.
-func (r *Replica) checkBatch(batch *types.Bundle) error {
-	err := r.State.CheckBundle(batch)
-	if r.config.IgnoresAttestations && errors.Is(err, chain.ErrUnattested) {
-		return nil
-	}
-	if err != nil && !errors.Is(err, chain.ErrBatchEarly) {
-		return err
-	}
-	return cmp.Or(r.checkAttestations(batch), err)
+// mempoolLedger implements mempool.Ledger.
+type mempoolLedger struct {
+	*chain.State
+	ignoresAttestations bool
 }
 
-func (r *Replica) checkAttestations(batch *types.Bundle) error {
-	if r.config.IgnoresAttestations {
+// CheckBundle also checks the attesters of an early bundle, because the mempool keeps such a bundle.
+func (l mempoolLedger) CheckBundle(bundle *types.Bundle) error {
+	err := l.State.CheckBundle(bundle)
+	if l.ignoresAttestations && errors.Is(err, chain.ErrUnattested) {
 		return nil
 	}
-	return r.State.CheckAttesters(batch)
+	if errors.Is(err, chain.ErrBatchEarly) {
+		return cmp.Or(l.CheckAttesters(bundle), err)
+	}
+	return err
 }
+
+func (l mempoolLedger) HasDeadline(bundle *types.Bundle) bool {
+	directory, _ := l.GetDirectory()
+	_, isFound := directory.FindDeadline(bundle.Batches[0])
+	return isFound
+}
+
+func (l mempoolLedger) GetFirmCount() int { return len(l.GetFirms()) }
 
 // announceRound tells the mempool of a new position.
 func (r *Replica) announceRound(effect consensus.EnterRound) {
-	self, number := r.config.NodeKey.GetPublicKey(), effect.Position.Round
-	r.Mempool.EnterRound(mempool.Round{
-		Height: effect.Position.Height, Number: number, Proposer: r.view.Validators.GetValidator(r.view.GetProposer(number)).NodeKey,
-		IsAboutToPropose: r.view.IsAboutToPropose(self, number),
-	})
+	r.Mempool.EnterRound(r.view, effect.Position.Round, effect.DueAt)
 }
 
 // GetExecutedRowCount is assembly.Assembler.GetExecutedRowCount.

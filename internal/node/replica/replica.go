@@ -177,7 +177,7 @@ func (r *Replica) buildServices() (err error) {
 	}
 	r.assembler = assembly.New(assembly.Config{
 		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence,
-		VerifyBundles: r.Signatures.VerifyBundles, CheckAttesters: r.checkAttestations, OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
+		VerifyBundles: r.Signatures.VerifyBundles, OnChecking: r.ReportChecking, OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
 	})
 	r.builder = assembly.NewBuilder(r.config.NewLoop(), r.assembler, r.config.SliceInterval, r.handleBuilt)
 	r.Syncer = r.newSyncer()

@@ -29,7 +29,7 @@ const (
 	// keptMessageCount is the number of recent messages of each channel that are replayed.
 	keptMessageCount = 16
 	// forwardMessageVersion starts a message of the mempool channel, before its tree.
-	forwardMessageVersion = 2
+	forwardMessageVersion = 3
 )
 
 var resourceExhaustionScenario = newAttackScenario(

@@ -13,7 +13,7 @@ func TestBacklogOnSlowLinksStallsNoHeightAndDrains(t *testing.T) {
 	for _, megabits := range []int64{4, 10} {
 		topology := simnet.NewLocalTopology()
 		topology.UplinkBytesPerSecond = megabits * 1e6 / 8
-		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: 4, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
+		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: 4, ValidatorsPerMachine: 1, BlockInterval: time.Second, SkipsAdmission: true}))
 		cluster.RunUntil(startTimeout, func() bool { return len(cluster.blockHashes) >= startHeight })
 		for range batchCount {
 			cluster.submitBatch(cluster.Nodes[0], transfersPerBatch, false)
@@ -40,7 +40,7 @@ func TestBacklogOfSeveralFirmsOnSlowLinksDrains(t *testing.T) {
 	for megabits, timeout := range map[int64]time.Duration{2: 150 * time.Second, 5: time.Minute} {
 		topology := simnet.NewLocalTopology()
 		topology.UplinkBytesPerSecond = megabits * 1e6 / 8
-		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: validatorCount, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
+		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: validatorCount, ValidatorsPerMachine: 1, BlockInterval: time.Second, SkipsAdmission: true}))
 		cluster.RunUntil(startTimeout, func() bool { return len(cluster.blockHashes) >= startHeight })
 		for index := range batchCount {
 			cluster.submitBatch(cluster.Nodes[1+index%(validatorCount-1)], transfersPerBatch, false)

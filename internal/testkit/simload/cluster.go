@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/admission"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -36,6 +37,8 @@ type Options struct {
 	CoresPerMachine int
 	// The last SlowMachineCount machines take four times as long.
 	SlowMachineCount int
+	// SkipsAdmission makes every entry node submit each batch at once, as a faulty one can.
+	SkipsAdmission bool
 }
 
 // Node is one validator.
@@ -52,6 +55,7 @@ type Node struct {
 	pending []*submission
 	// messageCount counts the messages sent and received.
 	messageCount int
+	entryState
 }
 
 // Cluster is a running deployment. Before Run, a test may stop or pause Nodes, and set Filter.
@@ -68,6 +72,7 @@ type Cluster struct {
 	blockHashes    []types.Hash
 	submissions    map[types.Hash]*submission
 	referenceCount uint64
+	skipsAdmission bool
 	processors     map[int]*simnet.Processor
 	// report is nil outside the measured time of Run.
 	report *Report
@@ -101,7 +106,8 @@ func NewCluster(options Options) (*Cluster, error) {
 	}
 	c := &Cluster{
 		Scheduler: simnet.NewScheduler(options.Seed), submissions: map[types.Hash]*submission{}, processors: map[int]*simnet.Processor{},
-		Chain: modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
+		skipsAdmission: options.SkipsAdmission,
+		Chain:          modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
 	}
 	c.Network = c.NewNetworkOn(options.Topology)
 	c.Network.Intercept = c.interceptMessage
@@ -136,6 +142,7 @@ func (o *Options) getLocation(index int) simnet.Location {
 func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location simnet.Location) {
 	nodeKey, disk, storeOptions := modelchain.GetNodeKey(index), crashfs.New(), store.Options{LogID: 1}
 	started := &Node{Process: c.NewProcess(), Firm: firm, Fault: fault}
+	started.gate = admission.NewGate(c.GetTime(), nodeKey.GetPublicKey(), &c.Chain.Genesis.Parameters)
 	started.Endpoint = c.Network.Attach(started.Process, nodeKey.GetPublicKey())
 	started.Endpoint.Label, started.Endpoint.Location = index, location
 	if err := replica.CreateSignerRecord(disk, dataDirectory, storeOptions); err != nil {

@@ -1,11 +1,11 @@
 package simload
 
 import (
-	"math"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -65,7 +65,7 @@ type censoringLoop struct {
 func (l censoringLoop) PostAfter(delay time.Duration, task func()) (cancel func()) {
 	return l.Loop.PostAfter(delay, func() {
 		if position := l.node.GetStatus().Position; l.node.isProposing() {
-			l.node.Mempool.TakeBatches(position.Height, position.Round, math.MaxInt32, math.MaxInt32)
+			l.node.Mempool.TakeBundles(mempool.CutRequest{Height: position.Height, Round: position.Round, BudgetFraction: 1})
 		}
 		task()
 	})

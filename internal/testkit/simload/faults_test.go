@@ -16,7 +16,13 @@ func TestFaultsTakeEffectAndEveryBatchIsStillConfirmed(t *testing.T) {
 		cluster.RunFor(time.Second)
 		initialCount := len(cluster.listFaultyParents())
 		report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 200, TransfersPerBatch: 10, Duration: 20 * time.Second}))
-		hasEffect := report.LostRoundCount > 0
+		hasEffect := false
+		for index, node := range cluster.Nodes {
+			isDemoted := cluster.Nodes[0].State.GetView().Demoted.Contains(index)
+			if hasEffect = hasEffect || isDemoted; isDemoted && node.Fault == NoFault {
+				t.Errorf("with the fault %q, honest validator %d is demoted", fault, index)
+			}
+		}
 		if fault == DroppingRelays {
 			hasEffect = len(cluster.listFaultyParents()) < initialCount/2
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/admission"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -109,7 +110,7 @@ func (c *Cluster) submitBatch(entry *Node, transferCount int, isQuiet bool) {
 		}
 	}
 	// A refused batch stays unconfirmed.
-	if entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.State.GetView().Protocol, entry.Endpoint.Label, []*types.Batch{batch})) == nil {
+	if c.admitBatch(entry, batch) {
 		c.submissions[batch.ID], entry.pending = submitted, append(entry.pending, submitted)
 	}
 }
@@ -122,6 +123,8 @@ func (c *Cluster) handleCommit(observer *Node, result *chain.Result, certificate
 	} else if c.blockHashes[height-1] != hash {
 		c.err = fmt.Errorf("validator %d committed another block at height %d", observer.Endpoint.Label, height)
 	}
+	observer.gate.HandleCommit(c.GetTime(), admission.Commit{Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters})
+	c.scheduleBundling(observer)
 	// The API asks for a confirm certificate that is still missing when a later height commits.
 	for _, waiting := range observer.pending {
 		if waiting.height != 0 && waiting.height < height {

@@ -17,7 +17,7 @@ const (
 
 // attachProcessor makes the work of n take time on the cores of its machine.
 func (c *Cluster) attachProcessor(n *Node, options *Options) {
-	machine, factor := n.Endpoint.Location.Machine, time.Duration(1)
+	machine, factor := n.Endpoint.Location.Machine, int64(1)
 	if c.processors[machine] == nil {
 		c.processors[machine] = c.NewProcessor(options.CoresPerMachine)
 	}
@@ -30,7 +30,7 @@ func (c *Cluster) attachProcessor(n *Node, options *Options) {
 		previousTime := chargedTime
 		chargedTime = signatureTime*time.Duration(n.Signatures.GetVerifiedCount()) + rowTime*time.Duration(n.GetExecutedRowCount()) +
 			messageTime*time.Duration(n.messageCount)
-		return factor * (chargedTime - previousTime)
+		return time.Duration(factor * int64(chargedTime-previousTime))
 	}
 }
 

@@ -110,5 +110,8 @@ func (c *connection) sendBurst(queue *[]queuedMessage) (resumeTime time.Duration
 	if byteCount == maxBurstBytes {
 		return departure
 	}
+	if maxDelay := network.Topology.MaxUplinkDelay; maxDelay > 0 {
+		return departure - maxDelay
+	}
 	return now
 }

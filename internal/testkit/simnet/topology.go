@@ -16,6 +16,8 @@ type Topology struct {
 	RoundTrips [][]time.Duration
 	// UplinkBytesPerSecond applies to what a machine sends to other machines.
 	UplinkBytesPerSecond int64
+	// MaxUplinkDelay, unless it is 0, bounds the uplink's buffer. Beyond it, messages wait in the send queues.
+	MaxUplinkDelay time.Duration
 	// HasCongestionWindow models CUBIC with 1,500-byte packets and slow start after idle, which loses
 	// PacketLossRate of the packets. Without it, only the uplink limits a connection.
 	HasCongestionWindow bool

@@ -46,6 +46,14 @@ type dataPath struct {
 	audience keySet
 }
 
+// permissiveLedger is a mempool.Ledger that admits every bundle.
+type permissiveLedger struct{}
+
+func (permissiveLedger) CheckBundle(*types.Bundle) error             { return nil }
+func (permissiveLedger) FindBatch(types.Hash) (types.Position, bool) { return types.Position{}, false }
+func (permissiveLedger) HasDeadline(*types.Bundle) bool              { return false }
+func (permissiveLedger) GetFirmCount() int                           { return 1 }
+
 func (a *adversary) attachDataPath(own *node) {
 	c, loop, path := a.cluster, own.process.NewLoop(), &dataPath{Endpoint: own.endpoint, adversary: a}
 	path.overlay = overlay.New(overlay.Config{Loop: loop, Network: path, Self: own.peerID})
@@ -55,7 +63,7 @@ func (a *adversary) attachDataPath(own *node) {
 	})
 	path.mempool = mempool.New(mempool.Config{
 		Loop: loop, Network: path, Overlay: path.overlay, Self: own.peerID, Broadcast: path.broadcast,
-		VerifyBatches: signatures.NewVerifier(c.chain.ID).VerifyBundles, CheckBatch: func(*types.Bundle) error { return nil },
+		VerifyBundles: signatures.NewVerifier(c.chain.ID).VerifyBundles, Ledger: permissiveLedger{}, View: c.chain.NewState().GetView(),
 	})
 	own.dataPath, own.endpoint.Handlers[transport.Overlay] = path, path.overlay.HandleMessage
 	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
@@ -104,6 +112,7 @@ func (a *adversary) followChain(block *types.Block, view *schedule.View) {
 		own.dataPath.broadcast.HandleCommit(block)
 		own.dataPath.mempool.HandleCommit(block)
 		own.dataPath.enterRound(view, 0)
+		own.dataPath.mempool.EnterRound(view, 0, a.cluster.GetTime())
 	}
 }
 
@@ -128,6 +137,6 @@ func (p *dataPath) showBatch(batch *types.Bundle, audience keySet) {
 	p.adversary.cluster.Schedule(audienceDuration, func() { p.audience = 0 })
 	_ = p.mempool.SubmitBundle(batch) // A refusal only spares the honest nodes.
 	for tree := range overlay.Tree(overlay.TreeCount) {
-		p.broadcast.Relay(tree, []broadcast.Batch{broadcast.NewBatch(batch.Bytes)})
+		p.broadcast.Relay(tree, []broadcast.Bundle{broadcast.NewBundle(batch.Bytes)})
 	}
 }

@@ -32,15 +32,21 @@ func (s *script) getBlockTimeAfter(delay time.Duration) types.Time {
 	return simnet.StartTime + types.Time((s.GetTime() + delay).Milliseconds())
 }
 
-// hideBatchesFrom makes a byzantine entry node announce a batch every 50 ms to all validators but excluded.
-func (s *script) hideBatchesFrom(excluded ...*node) {
-	path := s.adversary.nodes[0].dataPath
-	path.enterRound(s.commits.views[s.commits.tip+1], 0)
-	path.audience = ^keySet(0)
-	for _, member := range excluded {
-		path.audience &^= newKeySet(member.identity)
+// showBundle gives holder a bundle as a byzantine parent would.
+func (s *script) showBundle(holder *node, bundle *types.Bundle) {
+	if holder.replica != nil {
+		holder.replica.Mempool.HandlePooledBundles(s.adversary.nodes[0].peerID, []broadcast.Bundle{broadcast.NewBundle(bundle.Bytes)})
 	}
-	path.broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(s.workload.newBatch(s.commits.tip - 1).Bytes)}})
+}
+
+// hideBatchesFrom makes a byzantine entry node show a batch every 50 ms to all validators but excluded.
+func (s *script) hideBatchesFrom(excluded ...*node) {
+	bundle := s.workload.newBatch(s.commits.tip - 1)
+	for _, holder := range s.honest {
+		if !slices.Contains(excluded, holder) {
+			s.showBundle(holder, bundle)
+		}
+	}
 	s.Schedule(50*time.Millisecond, func() { s.hideBatchesFrom(excluded...) })
 }
 
@@ -174,7 +180,7 @@ func TestBatchThatAMinorityHoldsDoesNotSplitTheVoters(t *testing.T) {
 		s.filterMessage = func(message *simnet.Message) bool { return decodeConsensusMessage(message) != nil }
 		batch := s.workload.newBatch(s.height - 1)
 		for _, holder := range s.honest[:2] {
-			holder.replica.Broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(batch.Bytes)}})
+			s.showBundle(holder, batch)
 		}
 		s.runFor(200 * time.Millisecond)
 		s.sendBlock(newBackdatedBlock(s.view), s.honest...)

@@ -1,0 +1,86 @@
+package mempool
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// minBudget is the cost that any proposer takes in an ordinary round. The largest batch of typical rows fits it.
+	minBudget types.Work = 2 * types.MaxBatchTransfers * types.RowWork
+	// minLateBudget is that of any later round: a few packets.
+	minLateBudget types.Work = 128
+	// targetUtilization is the part of a block interval that checking a block may take.
+	targetUtilization = 0.9
+	// Each commit multiplies the weight of earlier measurements by sampleDecay.
+	sampleDecay = 0.75
+	// Without measurements a node assumes that it can check a full block. That counts as priorWeight blocks.
+	priorWeight = 1.0 / 64
+)
+
+// getCost returns the work of bundle, or more if it takes a larger part of a block's bytes or signatures. So bundles whose
+// costs sum to at most MaxBlockWork fit every limit of a block.
+func getCost(bundle *types.Bundle, parameters *types.Parameters) types.Work {
+	signatureCount := 0
+	for _, batch := range bundle.Batches {
+		signatureCount += len(batch.Signers)
+	}
+	scaleToWork := func(amount int, limit uint64) types.Work {
+		return types.Work((uint64(amount)*uint64(parameters.MaxBlockWork) + limit - 1) / limit)
+	}
+	return max(bundle.GetWork(), scaleToWork(len(bundle.Bytes)+2*binary.MaxVarintLen32, parameters.MaxBlockBytes),
+		scaleToWork(signatureCount, parameters.MaxBlockSignatures))
+}
+
+// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice.
+type capacityMeter struct {
+	activeCount int
+	updateTime  time.Duration
+	// busyTime is that since the last commit.
+	busyTime            time.Duration
+	costSum, secondsSum float64
+}
+
+// addActivity records that delta checks have started, or ended if it is negative.
+func (c *capacityMeter) addActivity(now time.Duration, delta int) {
+	if c.activeCount > 0 {
+		c.busyTime += now - c.updateTime
+	}
+	c.activeCount, c.updateTime = c.activeCount+delta, now
+}
+
+func (c *capacityMeter) addBlock(now time.Duration, cost types.Work) {
+	c.addActivity(now, 0)
+	c.costSum, c.secondsSum, c.busyTime = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+c.busyTime.Seconds(), 0
+}
+
+// getBudget returns the cost that this node can check in a block interval.
+func (c *capacityMeter) getBudget(parameters *types.Parameters) types.Work {
+	blockCount := c.secondsSum / (targetUtilization * parameters.GetBlockInterval().Seconds())
+	budget := (c.costSum + priorWeight*float64(parameters.MaxBlockWork)) / (blockCount + priorWeight)
+	return min(max(types.Work(budget), minBudget), parameters.MaxBlockWork)
+}
+
+// getBudget returns the cost of a full block of this round. After the filtered rounds the links may be too slow for the
+// blocks, so it halves with each round until one decides.
+func (m *Mempool) getBudget() types.Work {
+	budget := m.meter.getBudget(&m.view.Parameters)
+	if m.round >= schedule.FirstUnfilteredRound {
+		return max(budget>>m.round, minLateBudget)
+	}
+	return budget
+}
+
+// HandleChecking reports that this node has started or stopped checking slices. The calls alternate.
+func (m *Mempool) HandleChecking(isChecking bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isChecking {
+		m.meter.addActivity(m.getNow(), 1)
+	} else {
+		m.meter.addActivity(m.getNow(), -1)
+	}
+}

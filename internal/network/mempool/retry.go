@@ -1,0 +1,156 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+)
+
+const (
+	retryCheckInterval = 50 * time.Millisecond
+	// A share can save maxRetryBytes for retries. Without savings it sends one bundle again, and doubles its timeout up to maxBackoffCount times.
+	maxRetryBytes   = 1 << 20
+	maxBackoffCount = 4
+	// The oldest maxOverdueBytes of a share are sent to the proposers directly, if they are overdue.
+	maxOverdueBytes = 64 << 10
+)
+
+// retryState keeps the retries of a share below twice what the trees have delivered for it.
+type retryState struct {
+	retryBytes   int
+	backoffCount int
+	probeTime    time.Duration
+	// progressTimes holds when each tree last delivered the oldest bundle in flight. Until then the later ones were only queued.
+	progressTimes [overlay.TreeCount]time.Duration
+}
+
+func (m *Mempool) getEchoTimeout() time.Duration {
+	return max(limits.MinEchoTimeout, 3*m.forwarder.echoTime)
+}
+
+// handleEcho records that a submitted bundle is in the pools, so that a block may take it.
+func (m *Mempool) handleEcho(own *entry) {
+	state, queue := own.submission, own.submission.queue
+	if m.addToShare(own); state.attemptCount == 0 || state.echo.height > 0 {
+		return
+	}
+	if state.echo = m.getTimestamp(); queue.inFlight[state.tree].getFront() == own {
+		queue.progressTimes[state.tree] = state.echo.time
+	}
+	queue.echoed.pushBack(own, &state.stateLink)
+	queue.retryBytes, queue.backoffCount, queue.probeTime = min(queue.retryBytes+2*len(own.Bytes), maxRetryBytes), 0, 0
+	// The echo of a retried bundle may be that of any attempt.
+	if state.attemptCount == 1 {
+		m.forwarder.echoTime += (min(state.echo.time-state.sendTime, time.Second) - m.forwarder.echoTime) / 8
+	}
+}
+
+func (m *Mempool) scheduleRetries() {
+	if m.forwarder.isRetryScheduled || m.forwarder.byteCount == 0 {
+		return
+	}
+	m.forwarder.isRetryScheduled = true
+	m.postLockedAfter(retryCheckInterval, func() {
+		for _, queue := range m.forwarder.queues {
+			m.retryLostBundles(queue)
+		}
+		m.sendOverdueBundles()
+		m.forwarder.isRetryScheduled = false
+		m.scheduleRetries()
+	})
+}
+
+// retryLostBundles sends the bundles that have not come back to their next trees, the oldest first.
+func (m *Mempool) retryLostBundles(queue *submissionQueue) {
+	now, timeout := m.getNow(), m.getEchoTimeout()
+	for queue.retryBytes > 0 || now >= queue.probeTime {
+		var lost *entry
+		for tree := range queue.inFlight {
+			if front := queue.inFlight[tree].getFront(); front != nil && now >= max(front.submission.sendTime, queue.progressTimes[tree])+timeout &&
+				(lost == nil || front.submission.sendTime < lost.submission.sendTime) {
+				lost = front
+			}
+		}
+		if lost == nil {
+			return
+		}
+		if queue.retryBytes == 0 {
+			queue.probeTime, queue.backoffCount = now+timeout<<queue.backoffCount, min(queue.backoffCount+1, maxBackoffCount)
+		}
+		queue.retryBytes = max(queue.retryBytes-len(lost.Bytes), 0)
+		m.queueAttempt(lost)
+	}
+}
+
+// resendExpiredBundles sends the bundles again that the pools have forgotten. A root may have entered a height later than this node.
+func (m *Mempool) resendExpiredBundles() {
+	for _, queue := range m.forwarder.queues {
+		for pending := range queue.echoed.iterateValues() {
+			state := pending.submission
+			if state.echo.height == m.view.GetHeight() || !m.isExpired(timestamp{state.echo.time, state.echo.height + 1}) {
+				break
+			}
+			if pending.relayedTrees != 0 {
+				m.store.relayed.removeEntry(pending)
+			}
+			state.echo, state.attemptCount, state.proposers, pending.relayedTrees = timestamp{}, 0, nil, 0
+			m.queueAttempt(pending)
+		}
+	}
+}
+
+// sendOverdueBundles sends each coming proposer the overdue bundles once. An echo does not prevent that, because a faulty
+// root can send it to the entry node alone.
+func (m *Mempool) sendOverdueBundles() {
+	overdue := m.listOverdueSubmissions()
+	if len(overdue) == 0 {
+		return
+	}
+	for _, proposer := range m.proposers {
+		if proposer != m.config.Self && !m.isLinkTimely(proposer) {
+			continue
+		}
+		var bundles []broadcast.Bundle
+		for _, pending := range overdue {
+			if state := pending.submission; proposer == m.config.Self {
+				m.addToShare(pending)
+			} else if !slices.Contains(state.proposers, proposer) {
+				state.proposers, bundles = append(state.proposers, proposer), append(bundles, pending.getEncoded())
+			}
+		}
+		m.sendBundles(noTree, bundles, proposer)
+	}
+}
+
+func (m *Mempool) listOverdueSubmissions() (overdue []*entry) {
+	// A follower sees no slice, so only a commit tells it that a bundle was omitted.
+	overdueTime, seesSlices := m.getOverdueTime(), m.config.Overlay.GetTopology().IsValidator()
+	for _, queue := range m.forwarder.queues {
+		byteCount := 0
+		for pending := range queue.all.iterateValues() {
+			if submitted := pending.submission.submitted; byteCount >= maxOverdueBytes || submitted.time > overdueTime || (!seesSlices && submitted.height == m.view.GetHeight()) {
+				break
+			}
+			if byteCount += len(pending.Bytes); pending.submission.attemptCount > 0 && !m.isStreamed(pending.key) {
+				overdue = append(overdue, pending)
+			}
+		}
+	}
+	return overdue
+}
+
+// getOverdueTime returns the latest arrival of a bundle that an honest proposer without a backlog has streamed by now.
+func (m *Mempool) getOverdueTime() time.Duration {
+	roundTrip, _ := m.config.Network.GetRoundTrip(m.proposers[0])
+	return m.getNow() - limits.OverdueAge - roundTrip
+}
+
+// isLinkTimely is false if bundles may still wait in the queue to peer.
+func (m *Mempool) isLinkTimely(peer transport.PeerID) bool {
+	network := m.config.Network
+	return network.IsConnected(peer) && !transport.IsCongested(network, peer, transport.Mempool) && !transport.IsCongested(network, peer, transport.Broadcast)
+}

@@ -1,0 +1,89 @@
+package mempool
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// shareKey names an equal part of a block: the admin actions of firm, its other bundles, or the bundles in which the
+// entry nodes of entryFirm repeat a batch.
+type shareKey struct {
+	firm              types.FirmID
+	isAdmin, isRepeat bool
+	// entryFirm is empty for all entry nodes that are no validators.
+	entryFirm string
+}
+
+// getSignerShare returns the share of a bundle that repeats no batch.
+func getSignerShare(bundle *types.Bundle) shareKey {
+	isAdmin := bundle.GetKind() == types.ActionBatch && action.GetRoles(bundle.Batches[0].Action)&types.RoleAdmin != 0
+	return shareKey{firm: bundle.GetFirm(), isAdmin: isAdmin}
+}
+
+// selectShare returns the share of a verified bundle that is not stored yet. Any entry node can bundle a firm's batches again,
+// so that is not charged to the firm.
+func (m *Mempool) selectShare(bundle *types.Bundle) shareKey {
+	for _, batch := range bundle.Batches {
+		if _, isCommitted := m.config.Ledger.FindBatch(batch.ID); isCommitted || m.store.batchCounts[batch.ID] > 0 {
+			return shareKey{isRepeat: true, entryFirm: m.getNodeFirm(bundle.EntryNode)}
+		}
+	}
+	return getSignerShare(bundle)
+}
+
+// getNodeFirm returns the firm of a validator, and the empty string for any other node.
+func (m *Mempool) getNodeFirm(nodeKey transport.PeerID) string {
+	if index, isValidator := m.view.Validators.FindNodeKey(nodeKey); isValidator {
+		return m.view.Validators.GetValidator(index).Firm
+	}
+	return ""
+}
+
+// share holds the bundles that a block may take for one shareKey, in order of arrival.
+type share struct {
+	key     shareKey
+	entries linkedList[entry]
+	// frontHeight is the height since which the first entry has been first.
+	frontHeight types.Height
+	// next is the first entry that the draft has not visited, or nil. takenCost is the share's part of the draft.
+	next      *entry
+	takenCost types.Work
+}
+
+// origin is what the first bytes of a bundle say about it. It is a claim until the bundle is verified.
+type origin struct {
+	entryFirm string
+	firm      types.FirmID
+	isAction  bool
+}
+
+// readOrigin maps all firms that do not exist to one, which bounds the number of origins.
+func (m *Mempool) readOrigin(encoded []byte) origin {
+	entryNode, firstBatch := types.PeekBundle(encoded)
+	firm, isTransfer := types.FindTransferFirm(firstBatch)
+	return origin{m.getNodeFirm(entryNode), types.FirmID(min(int(firm), m.config.Ledger.GetFirmCount())), !isTransfer}
+}
+
+// usage is the cost of some verified bundles, by origin.
+type usage struct {
+	costs     map[origin]types.Work
+	totalCost types.Work
+}
+
+func (u *usage) addEntry(added *entry) {
+	u.costs[added.origin] += added.cost
+	u.totalCost += added.cost
+}
+
+func (u *usage) removeEntry(removed *entry) {
+	if u.costs[removed.origin] -= removed.cost; u.costs[removed.origin] == 0 {
+		delete(u.costs, removed.origin)
+	}
+	u.totalCost -= removed.cost
+}
+
+// hasSpace lets any origin use what is free of limit, and otherwise an equal part of it.
+func (u *usage) hasSpace(owner origin, limit types.Work) bool {
+	return u.totalCost < limit || u.costs[owner]*types.Work(len(u.costs)) <= limit
+}

@@ -1,0 +1,143 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const testBudget types.Work = 10_000
+
+// newSlowCluster returns a cluster whose nodes can check only testBudget in an interval.
+func newSlowCluster(t *testing.T) *testCluster {
+	cluster := newCluster(t, 8, 0)
+	cluster.budget = testBudget
+	cluster.commitBlock()
+	return cluster
+}
+
+func TestUnusedSharesGoToTheFirmsWithABacklog(t *testing.T) {
+	for _, busyFirmCount := range []types.FirmID{1, 3} {
+		cluster := newSlowCluster(t)
+		for firm := range busyFirmCount {
+			cluster.submitBundles(cluster.nodes[firm], newBundles(firm, 0, 0, 300/int(1+firm), 200*int(1+firm))...)
+		}
+		for number := range 4 {
+			quiet := newBundles(10, 0, number, 1, 10)[0]
+			cluster.scheduler.Schedule(800*time.Millisecond, func() { cluster.submitBundles(cluster.nodes[0], quiet) })
+			block := cluster.buildBlock()
+			for firm := range busyFirmCount {
+				if work, expected := sumFirmWork(block)[firm], testBudget/types.Work(busyFirmCount); work < expected*8/10 || work > expected*12/10 {
+					t.Errorf("firm %d of %d has the work %d in block %d, expected about %d", firm, busyFirmCount, work, number, expected)
+				}
+			}
+			if reportCount := cluster.commitBlock(block...); !containsBundle(block, quiet) || reportCount > 0 {
+				t.Errorf("block %d lacks the quiet firm's bundle, or %d validators report it", number, reportCount)
+			}
+		}
+	}
+}
+
+func TestFloodOfAnEntryNodeStaysUnverifiedAtTheRoots(t *testing.T) {
+	cluster, flood := newSlowCluster(t), newBundles(1, 0, 0, 400, 1000)
+	cluster.submitBundles(cluster.findLeaf(), flood...)
+	cluster.scheduler.RunFor(5 * time.Second)
+	for index, node := range cluster.nodes {
+		if work := types.Work(node.statistics.ReceivedBundles) * flood[0].GetWork(); work > 3*testBudget {
+			t.Errorf("node %d has verified the work %d, expected at most three blocks of %d", index, work, testBudget)
+		}
+	}
+}
+
+func TestLargeBundleCommitsButGainsNoShare(t *testing.T) {
+	cluster := newSlowCluster(t)
+	for number := range 3 {
+		cluster.submitBundles(cluster.nodes[1], signBundle(1, types.ListBatches(newBundles(1, 0, number, 4, 4000))...))
+	}
+	cluster.submitBundles(cluster.nodes[2], newBundles(2, 0, 0, 200, 500)...)
+	var committed []*types.Bundle
+	for range 8 {
+		block := cluster.buildBlock()
+		cluster.commitBlock(block...)
+		committed = append(committed, block...)
+	}
+	if work := sumFirmWork(committed); work[1] == 0 || work[1] > work[2] {
+		t.Errorf("the firm with bundles above the budget has the work %d, and the other %d", work[1], work[2])
+	}
+}
+
+func TestRepeatedBatchesAreChargedToTheirEntryNode(t *testing.T) {
+	cluster, victim := newSlowCluster(t), newBundles(1, 0, 0, 60, 100)
+	committed := newBundles(1, 0, 1, 1, 1000)[0]
+	cluster.commitBlock(committed)
+	for _, bundle := range newBundles(1, 0, 2, 50, 1) {
+		cluster.submitBundles(cluster.nodes[3], signBundle(3, committed.Batches[0], bundle.Batches[0]))
+	}
+	cluster.scheduler.RunFor(200 * time.Millisecond)
+	cluster.submitBundles(cluster.nodes[0], victim...)
+	own := slices.DeleteFunc(cluster.buildBlock(), func(bundle *types.Bundle) bool { return len(bundle.Batches) > 1 })
+	if work := sumFirmWork(own)[1]; work < testBudget*4/10 {
+		t.Errorf("the firm's own bundles have the work %d, expected about half of %d", work, testBudget)
+	}
+}
+
+func TestBatchInTwoBundlesIsProposedOnce(t *testing.T) {
+	cluster, bundle := newCluster(t, 4, 0), newBundles(1, 0, 0, 1, 1)[0]
+	cluster.submitBundles(cluster.nodes[0], bundle)
+	cluster.submitBundles(cluster.nodes[1], signBundle(1, bundle.Batches...))
+	if block := cluster.buildBlock(); len(block) != 1 {
+		t.Errorf("the block has %d bundles, expected 1", len(block))
+	}
+}
+
+func TestAdminActionPassesTheBacklogOfItsFirm(t *testing.T) {
+	cluster := newSlowCluster(t)
+	cluster.submitBundles(cluster.getNode(1), newBundles(1, 0, 0, 200, 1000)...)
+	cluster.runInterval()
+	body := types.BatchBody{
+		Kind: types.ActionBatch, Signers: []types.Signer{{Firm: 1, Key: testKey.GetPublicKey()}}, ActionReference: "revocation",
+		Action: chaintest.Must(action.Encode(&action.SetKeys{Keys: []types.FirmKey{{PublicKey: testKey.GetPublicKey(), Roles: types.RoleAdmin}}})),
+	}
+	revocation := signBundle(0, chaintest.Must(body.Sign(testChainID, testKey)))
+	if cluster.submitBundles(cluster.getNode(1), revocation); !containsBundle(cluster.buildBlock(), revocation) {
+		t.Error("the block lacks the revocation")
+	}
+}
+
+func TestBudgetFollowsTheMeasuredCheckTime(t *testing.T) {
+	node := newCluster(t, 1, 0).nodes[0]
+	var now time.Duration
+	for _, step := range []struct {
+		cost, expected types.Work
+		checkTime      time.Duration
+	}{{0, types.DefaultMaxBlockWork, 0}, {60_000, 27_000, 2 * time.Second}, {27_000, 243_000, 100 * time.Millisecond}, {0, minBudget, time.Second}} {
+		for range 20 {
+			node.meter.addActivity(now, 1)
+			now += step.checkTime
+			node.meter.addActivity(now, -1)
+			node.meter.addBlock(now, step.cost)
+		}
+		if budget := node.getBudget(); budget < step.expected*9/10 || budget > step.expected*11/10 {
+			t.Errorf("the budget after %+v is %d", step, budget)
+		}
+	}
+}
+
+func TestCostCoversEveryLimitOfABlock(t *testing.T) {
+	bundle := newBundles(1, 0, 0, 1, 10)[0]
+	for _, parameters := range []types.Parameters{
+		{MaxBlockWork: 40_000, MaxBlockBytes: 1 << 30, MaxBlockSignatures: 1 << 20},
+		{MaxBlockWork: 400_000, MaxBlockBytes: 1 << 20, MaxBlockSignatures: 1 << 20},
+		{MaxBlockWork: 400_000, MaxBlockBytes: 1 << 30, MaxBlockSignatures: 1000},
+	} {
+		expected := min(uint64(parameters.MaxBlockWork/bundle.GetWork()), parameters.MaxBlockBytes/uint64(len(bundle.Bytes)+3), parameters.MaxBlockSignatures)
+		if count := uint64(parameters.MaxBlockWork / getCost(bundle, &parameters)); count > expected || count < expected*95/100 {
+			t.Errorf("%d bundles fit by their cost, expected about %d", count, expected)
+		}
+	}
+}

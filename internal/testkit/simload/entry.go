@@ -1,0 +1,62 @@
+package simload
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/admission"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// These are the values of package bundler, which needs real clocks.
+const (
+	bundleInterval            = 10 * time.Millisecond
+	maxBundleWork  types.Work = 1024
+)
+
+// entryState stands in for a node's API: the production gate admits batches, and the node attests them in bundles.
+type entryState struct {
+	gate                *admission.Gate
+	isBundlingScheduled bool
+	nextBundleTime      time.Duration
+}
+
+func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {
+	if c.skipsAdmission {
+		return entry.Mempool.SubmitBundle(c.signBundle(entry, batch)) == nil
+	}
+	c.scheduleBundling(entry)
+	return entry.gate.EnqueueBatch(c.GetTime(), batch, "")
+}
+
+func (c *Cluster) signBundle(entry *Node, batches ...*types.Batch) *types.Bundle {
+	return c.Chain.SignBundle(entry.State.GetView().Protocol, entry.Endpoint.Label, batches)
+}
+
+func (c *Cluster) scheduleBundling(entry *Node) {
+	if entry.isBundlingScheduled {
+		return
+	}
+	entry.isBundlingScheduled = true
+	c.Schedule(entry.nextBundleTime-c.GetTime(), func() {
+		entry.isBundlingScheduled, entry.nextBundleTime = false, c.GetTime()+bundleInterval
+		for batches := entry.gate.TakeAdmittedBatches(); len(batches) > 0; {
+			batchCount := 1
+			for work := batches[0].GetWork(); batchCount < len(batches) && work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
+				work += batches[batchCount].GetWork()
+			}
+			c.submitBundle(entry, batches[:batchCount])
+			batches = batches[batchCount:]
+		}
+	})
+}
+
+func (c *Cluster) submitBundle(entry *Node, batches []*types.Batch) {
+	bundle := c.signBundle(entry, batches...)
+	entry.Process.NewLoop().RunInBackground(func() { entry.Signatures.VerifyBundles([]*types.Bundle{bundle}) }, func() {
+		if entry.Mempool.SubmitBundle(bundle) != nil {
+			for _, batch := range batches {
+				entry.gate.ReleaseBatch(c.GetTime(), batch.ID)
+			}
+		}
+	})
+}
