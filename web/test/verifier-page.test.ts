@@ -76,7 +76,10 @@ void test("a receipt shows its transfer, and a failure is not shown as settled",
 void test("a checkpoint verifies a receipt of an earlier epoch, and the result says what it rests on", async () => {
   await page.goto(PAGE_URL);
   await addVectors("proofs/checkpoint-with-history.json", "proofs/valid/history-receipt.json");
-  assert.match(await waitForResult("Valid receipt: settled"), /Firm\s+firm00[^]*Rests on\s+The history of the checkpoint of height 15/);
+  assert.match(
+    await waitForResult("Valid receipt: settled"),
+    /Firm\s+firm00[^]*Rests on\s+The history of the checkpoint of height 15/,
+  );
   await checkLayout(page, "verifier-checkpoint");
   await page.click("#clear");
   await addVectors("proofs/untrusted/history-has-other-results.json");

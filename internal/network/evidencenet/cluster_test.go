@@ -244,7 +244,9 @@ func (c *testCluster) submitProofs(node int, files ...interface{ Encode() []byte
 		c.t.Fatalf("got %d cases and error %v", len(result.Cases), err)
 	}
 	found := result.Cases[0]
-	if offline := verify.CheckProofs(c.nodes[node].LightClient.GetAnchor(), found.File.Encode()); !reflect.DeepEqual(offline, found.Verdict) {
+	offline := verify.CheckProofs(c.nodes[node].LightClient.GetAnchor(), found.File.Encode())
+	offline.Basis = nil // Only an offline verdict states its trust anchor.
+	if !reflect.DeepEqual(offline, found.Verdict) {
 		c.t.Errorf("the file has verdict %+v, the node says %+v", offline, found.Verdict)
 	}
 	return found

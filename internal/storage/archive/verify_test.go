@@ -139,6 +139,15 @@ func TestVerifyRefusesWhatAFaultyQuorumCertified(t *testing.T) {
 		_, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
 		requireInvalidHeight(t, err, 2)
 	})
+	t.Run("bundle signature", func(t *testing.T) {
+		generator := historygen.New(historygen.Options{})
+		valid := generator.CommitBundles(generator.SignBundle(0, generator.GenerateBatches(1, 1)))
+		data := generator.SignBundle(0, generator.GenerateBatches(1, 1)).Bytes
+		data[len(data)-40]++
+		n := archiveHeights(t, generator, valid, generator.CommitBundles(chaintest.Must(types.DecodeBundle(data))), generator.CommitBatches())
+		_, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
+		requireInvalidHeight(t, err, 2)
+	})
 	t.Run("state root", func(t *testing.T) {
 		generator := historygen.New(historygen.Options{})
 		first := generator.CommitBatches()

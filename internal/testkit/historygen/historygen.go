@@ -146,6 +146,11 @@ func (g *Generator) CommitBatches(batches ...*types.Batch) *Height {
 	return g.commitBlock(blockSlices, nil)
 }
 
+// CommitBundles commits and certifies the next block, with one slice of bundles. It checks no signature.
+func (g *Generator) CommitBundles(bundles ...*types.Bundle) *Height {
+	return g.commitBlock([]*types.Slice{types.NewBundleSlice(bundles)}, nil)
+}
+
 // CommitEvidence commits and certifies the next block, with list and no batch. It checks no signature of list.
 func (g *Generator) CommitEvidence(list ...types.Evidence) *Height { return g.commitBlock(nil, list) }
 
