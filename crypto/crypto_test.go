@@ -132,7 +132,7 @@ func TestBLSAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
 		t.Fatalf("valid aggregate is refused: %v", err)
 	}
 	var compressed BLSSignature
-	copy(compressed[:], sum.parsePoint().Compress())
+	copy(compressed[:], new(blst.P1Affine).Deserialize(sum[:]).Compress())
 	for name, check := range map[string]BLSCheck{
 		"other signers": {keys[1:], message, sum}, "other message": {keys[:4], []byte("other"), sum}, "no signer": {nil, message, sum},
 		"infinity": {keys[:4], message, BLSSignature{0x40}}, "zero": {keys[:4], message, BLSSignature{}}, "compressed": {keys[:4], message, compressed},

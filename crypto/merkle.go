@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"unsafe"
-
-	hashtree "github.com/pk910/hashtree-bindings"
 )
 
 // ErrMerkleProof is the cause of every Merkle proof that does not fit its range and tree size.
@@ -23,14 +20,10 @@ type MerkleTree struct {
 
 // HashPairs sets parents[i] to SHA-256(children[2i] || children[2i+1]). len(children) must be even.
 func HashPairs(parents, children []Hash) {
-	if err := hashtree.Hash(viewAsArrays(parents), viewAsArrays(children)); err != nil {
-		panic(fmt.Sprintf("hash %d children into %d parents: %v", len(children), len(parents), err))
+	if len(children)%2 != 0 || len(parents) < len(children)/2 {
+		panic(fmt.Sprintf("cannot hash %d children into %d parents", len(children), len(parents)))
 	}
-}
-
-// viewAsArrays reinterprets hashes as their underlying array type without copying.
-func viewAsArrays(hashes []Hash) [][HashSize]byte {
-	return unsafe.Slice((*[HashSize]byte)(unsafe.SliceData(hashes)), len(hashes)) //nolint:gosec // Identical layouts.
+	hashPairs(parents[:len(children)/2], children)
 }
 
 // appendParents appends the level above children to nodes.
