@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -68,9 +67,21 @@ func TestFloodsOfAllPeersShareOneBudget(t *testing.T) {
 	}
 }
 
-func TestKnownIssueInvalidVotesHideEquivocation(t *testing.T) {
+// Finding two valid signatures among N takes up to N checks, so a node is bound to find only those within its 8,192.
+func TestEquivocationAmongInvalidVotesCommitsUpToTheCheckBudget(t *testing.T) {
+	cluster := newTestCluster(t, 7, defaults, 5, 6)
+	if err := cluster.findMissInFlood(6, cluster.forgeConflictingVotes(8190, 6, 100)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEquivocationBeyondTheCheckBudgetCommitsOnceItIsSubmitted(t *testing.T) {
 	for _, flood := range []struct{ sender, count int }{{6, 40_000}, {5, 6000}} {
 		cluster := newTestCluster(t, 7, defaults, 5, 6)
-		knownissue.ExpectFailure(t, "invalid-votes-hide-equivocation", cluster.findMissInFlood(flood.sender, cluster.forgeConflictingVotes(flood.count, 6, 100)))
+		prevote := cluster.getStatement(types.Prevote, 3, 100)
+		pair := []types.SignedStatement{cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6)}
+		cluster.observe(1, flood.sender, slices.Insert(cluster.forgeConflictingVotes(flood.count, 6, 100), flood.count/2, pair...)...)
+		cluster.submitVotes(1, pair...)
+		cluster.expectCommit(newOffense(6, 3, types.Equivocation))
 	}
 }

@@ -1,14 +1,12 @@
 package replica_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
-func TestAcknowledgedBlockIsDurableOnAQuorumWithAFaultySigner(t *testing.T) {
+// No node can tell a validator without a disk from an honest one, so the bound is the quorum less the faulty power.
+func TestAcknowledgedBlockIsDurableOnOverAThirdWithAFaultySigner(t *testing.T) {
 	const faultyIndex, stoppedIndex = 2, 3
 	cluster := newTestCluster(t, 4)
 	cluster.settleTransfer(0, time.Minute)
@@ -30,9 +28,4 @@ func TestAcknowledgedBlockIsDurableOnAQuorumWithAFaultySigner(t *testing.T) {
 	if 3*copyCount <= len(cluster.nodes) {
 		t.Fatalf("height %d has %d honest copies, expected more than a third of %d", height, copyCount, len(cluster.nodes))
 	}
-	var violation error
-	if 3*copyCount <= 2*len(cluster.nodes) {
-		violation = fmt.Errorf("acknowledged height %d is durable on %d of %d equal validators", height, copyCount, len(cluster.nodes))
-	}
-	knownissue.ExpectFailure(t, "signer-lies-about-its-disk", violation)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/logqueue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
@@ -53,6 +54,23 @@ func runSupervisor(ctx context.Context, supervisor *upgrade.Supervisor) error {
 	return supervisor.Run(ctx)
 }
 
+// newNodeLogger puts the standard error of command behind a queue, which Run flushes.
+func newNodeLogger(command *cobra.Command, settings *config.Config) *slog.Logger {
+	// Without a handler, a write to a closed standard error ends the process.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	queue, options := &logqueue.Writer{Output: command.ErrOrStderr()}, &slog.HandlerOptions{Level: settings.Log.GetLevel()}
+	command.SetErr(queue)
+	var handler slog.Handler = slog.NewTextHandler(queue, options)
+	if settings.Log.Format == "json" {
+		handler = slog.NewJSONHandler(queue, options)
+	}
+	logger := slog.New(handler).With("node", settings.Name)
+	queue.OnDropped = func(lineCount int) {
+		logger.Error("dropped log lines while standard error was blocked", "line_count", lineCount)
+	}
+	return logger
+}
+
 func newNodeCommand() *cobra.Command {
 	var flags homeFlags
 	var previousBinary string
@@ -68,12 +86,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options := &slog.HandlerOptions{Level: home.Config.Log.GetLevel()}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
-			if home.Config.Log.Format == "json" {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
-			}
-			nodeOptions := node.Options{Logger: slog.New(handler).With("node", home.Config.Name), ReloadRequests: reloadRequests}
+			nodeOptions := node.Options{Logger: newNodeLogger(command, &home.Config), ReloadRequests: reloadRequests}
 			if previousBinary != "" {
 				return runSupervisor(command.Context(), &upgrade.Supervisor{
 					Home: home, Options: nodeOptions, PreviousBinary: previousBinary, Overrides: flags.overrides, Output: command.ErrOrStderr(),

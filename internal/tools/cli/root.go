@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/logqueue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 )
 
@@ -58,6 +59,10 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root.SetErr(stderr)
 	wrapRunErrors(root)
 	command, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := command.ErrOrStderr().(*logqueue.Writer); isQueued {
+		stderr = queue
+		defer queue.Flush()
+	}
 	if err == nil && output.err != nil {
 		err = &exitError{exitFailure, fmt.Errorf("write standard output: %w", output.err)}
 	}
