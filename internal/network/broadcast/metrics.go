@@ -35,6 +35,6 @@ func (s *Service) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(messagesMetric, &s.counters.requests, "requested")
 	emitCounter(messagesMetric, &s.counters.invalidMessages, "invalid")
 	emitCounter(messagesMetric, &s.counters.droppedMessages, "dropped")
-	emitCounter(messagesMetric, &s.counters.droppedBundles, "bundle_dropped")
+	emitCounter(messagesMetric, &s.counters.droppedBundles, "batch_dropped")
 	emitCounter(messagesMetric, &s.counters.refusedAnswers, "answer_refused")
 }

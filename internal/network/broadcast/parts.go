@@ -118,7 +118,7 @@ func (s *Service) rebuildPart(part *partState) {
 	}
 	// Keys can repeat, so a few of them can describe far more than a block.
 	if s.puller.rebuiltBytes[part.keySource] += size; size > types.MaxSliceBytes || s.puller.rebuiltBytes[part.keySource] > maxRebuiltBlocks*int(s.view.Parameters.MaxBlockBytes) {
-		part.keys = nil
+		part.keys, part.getPull().hasDoubtfulKeys = nil, true
 		return
 	}
 	data := binary.AppendUvarint(make([]byte, 0, size), uint64(len(entries)))
@@ -126,7 +126,7 @@ func (s *Service) rebuildPart(part *partState) {
 		data = codec.AppendBytes(data, held.Bytes)
 	}
 	if crypto.HashBytes(data) != part.hash {
-		part.keys = nil
+		part.keys, part.getPull().hasDoubtfulKeys = nil, true
 		return
 	}
 	s.completePart(part, data)

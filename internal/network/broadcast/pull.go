@@ -24,6 +24,9 @@ const (
 	treeAttemptCount = 2
 	// From keyAttemptCount on, every other request asks for a part's data, in case its keys are false.
 	keyAttemptCount = 4
+	// Keys that come from the proposer, and that are not proven false, are doubted only after keyTimeout without progress.
+	// On a slow link the data would double the bundles.
+	keyTimeout = maxRetryDelay
 	// maxPullSources bounds the peers that a pull remembers as having its part.
 	maxPullSources = 8
 	// maxRebuiltBlocks bounds the slices that are rebuilt from one peer's keys in one round, in blocks of the largest size.
@@ -58,8 +61,10 @@ type pull struct {
 	notedKeys    []Key
 	missingCount int
 	// hasProgressed says that a missing bundle has arrived since the last attempt.
-	hasProgressed, hasWaited bool
-	isFetched                bool
+	hasProgressed, hasWaited   bool
+	isFetched, hasDoubtfulKeys bool
+	// progressTime is when the first request left, or the last missing bundle arrived.
+	progressTime time.Duration
 	// sources have the part, and the latest is first.
 	sources      []transport.PeerID
 	attemptCount int
@@ -216,7 +221,7 @@ func (s *Service) resolveMissingBundle(bundle Bundle, missing *missingBundle, is
 		}
 	}
 	for _, part := range missing.parts {
-		part.pull.hasProgressed = true
+		part.pull.hasProgressed, part.pull.progressTime = true, s.getNow()
 		if part.pull.missingCount--; part.pull.missingCount == 0 {
 			completed = append(completed, part)
 		}
@@ -236,7 +241,11 @@ func (s *Service) requestPart(part *partState) {
 	}
 	state.hasProgressed, state.hasWaited = false, false
 	holder, attempt := s.selectHolder(part), state.attemptCount
-	if state.missingCount > 0 && (attempt < keyAttemptCount || attempt%2 == 1) {
+	if attempt == 0 {
+		state.progressTime = s.getNow()
+	}
+	doubtsKeys := state.hasDoubtfulKeys || s.getNow() >= state.progressTime+keyTimeout
+	if state.missingCount > 0 && (!doubtsKeys || attempt < keyAttemptCount || attempt%2 == 1) {
 		var requests peerGroups[Key]
 		for _, key := range s.listMissingKeys(state) {
 			s.puller.missingBundles[key].isRequested = true
@@ -244,7 +253,7 @@ func (s *Service) requestPart(part *partState) {
 		}
 		requests.visitAll(func(peer transport.PeerID, keys []Key) { s.sendRequest(peer, &message{requestedKeys: keys}) })
 	} else {
-		request := partRequest{hash: part.hash, needsData: attempt >= treeAttemptCount+1}
+		request := partRequest{hash: part.hash, needsData: doubtsKeys && attempt >= treeAttemptCount+1}
 		s.sendRequest(s.selectTarget(state, Key(part.hash[:len(Key{})]).GetTree(), holder), &message{partRequests: []partRequest{request}})
 	}
 	state.attemptCount, state.asksSourceFirst = attempt+1, false
@@ -322,6 +331,7 @@ func (s *Service) handlePartResponse(peer transport.PeerID, response partRespons
 	}
 	// A peer answers with keys only if it has their bundles.
 	if part.data == nil && part.keys != nil {
+		part.pull.hasDoubtfulKeys = part.pull.hasDoubtfulKeys || peer != s.proposer
 		s.sendRequest(peer, &message{requestedKeys: s.listMissingKeys(part.pull)})
 	}
 	return nil

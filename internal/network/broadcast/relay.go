@@ -62,7 +62,7 @@ func (s *Service) relayAsRoot(tree overlay.Tree, bundles []Bundle) {
 		return
 	}
 	fresh := s.storeBundles(s.self, tree, bundles, true)
-	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) {
+	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) && !transport.IsCongested(s.config.Network, s.proposer, transport.Broadcast) {
 		s.sendBundles(s.proposer, fresh)
 	}
 	s.flushOutboxes()

@@ -35,7 +35,8 @@ func getCost(bundle *types.Bundle, parameters *types.Parameters) types.Work {
 		scaleToWork(signatureCount, parameters.MaxBlockSignatures))
 }
 
-// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice.
+// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice, or
+// waiting for the data of a proposed block.
 type capacityMeter struct {
 	activeCount int
 	updateTime  time.Duration
@@ -83,4 +84,11 @@ func (m *Mempool) HandleChecking(isChecking bool) {
 	} else {
 		m.meter.addActivity(m.getNow(), -1)
 	}
+}
+
+// HandleDataWait reports that a proposed block has lacked parts for duration, so that slow links shrink the budget too.
+func (m *Mempool) HandleDataWait(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.meter.secondsSum += duration.Seconds()
 }

@@ -21,6 +21,8 @@ const (
 	jobBytesPerWork = 1
 	// A node that proposes later verifies 1/lookaheadDivisor of a block in advance, because its block can be due at once.
 	lookaheadDivisor = 4
+	// The roots of all trees together relay relayedBlockCount blocks of uncommitted bundles.
+	relayedBlockCount = 3
 	// maxHeightsAhead is how far above this node's last commit a received batch's checked height may be.
 	maxHeightsAhead = 4
 	// A malformed bundle or an invalid signature mutes a source that has verified what it sends for mutePeriod.
@@ -120,7 +122,7 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 		return nil
 	}
 	now, budget, blockedTrees := m.getNow(), m.getBudget(), m.findBlockedTrees(topology)
-	lookahead := budget
+	lookahead, relayWindow := budget, relayedBlockCount*budget*types.Work(bits.OnesCount8(uint8(topology.RootTrees)))/overlay.TreeCount
 	if proposerIndex > 0 {
 		lookahead /= lookaheadDivisor
 	}
@@ -129,7 +131,7 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 		case candidate.source.isThrottled(now):
 			return false
 		case candidate.tree != noTree:
-			return !blockedTrees.Contains(candidate.tree) && m.store.relayed.hasSpace(candidate.origin, budget*types.Work(bits.OnesCount8(uint8(topology.RootTrees))))
+			return !blockedTrees.Contains(candidate.tree) && m.store.relayed.hasSpace(candidate.origin, relayWindow)
 		default:
 			return proposerIndex >= 0 && (candidate.source.kind == offerSource || m.store.unvisited.hasSpace(candidate.origin, lookahead))
 		}

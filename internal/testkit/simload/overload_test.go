@@ -1,0 +1,33 @@
+package simload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+// Eight validators on one core have the time for about 13,400 transfers a second.
+func TestOverloadCostsOnlyTheExcess(t *testing.T) {
+	const capacity, maxQuietLatency = 12_500, 2500 * time.Millisecond
+	for name, test := range map[string]struct {
+		factor         int
+		skipsAdmission bool
+	}{"capacity": {1, false}, "twice": {2, false}, "five times": {5, false}, "five times without admission": {5, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := modelchain.Must(NewCluster(Options{
+				Seed: 1, Topology: simnet.NewLocalTopology(), ValidatorCount: 8, ValidatorsPerMachine: 8, CoresPerMachine: 1,
+				BlockInterval: time.Second, SkipsAdmission: test.skipsAdmission,
+			}))
+			report := modelchain.Must(cluster.Run(Load{
+				TransfersPerSecond: test.factor*capacity - 500, QuietTransfersPerSecond: 500, TransfersPerBatch: 50, WarmUp: 4 * time.Second, Duration: 10 * time.Second,
+			}))
+			if report.GetGoodput() < 0.9*capacity || report.LostRoundCount > 0 || report.GetQuietLatency(0.99) > maxQuietLatency ||
+				cluster.Nodes[0].State.GetView().Demoted.GetCount() > 0 {
+				t.Errorf("expected 90%% of %d transfers a second, no lost round or demotion, and a quiet p99 of %v:\n%v", capacity, maxQuietLatency, report)
+			}
+		})
+	}
+}
