@@ -49,6 +49,7 @@ func TestNodeCheckNamesEachProblem(t *testing.T) {
 	expectProblem(1, `completed_upgrades=["v2","protocol-4-march"]`, `completed_upgrades has "protocol-4-march"`)
 	expectProblem(1, "validator_key_file="+old.getPath("home/validator.key"), "not this validator's key")
 	expectProblem(1, "genesis_file="+old.getPath("home/genesis.json"), "cannot rebuild")
+	expectProblem(1, "signer_mark_file=node.key/mark/signer.mark", "cannot be written")
 	expectProblem(2, "node_key_file=absent.key", "node_key_file")
 	requireNoError(t, os.WriteFile(f.getPath("home/data/"+replica.KeyInUseFileName), nil, 0o600))
 	expectProblem(1, "name=halted", replica.KeyInUseFileName)

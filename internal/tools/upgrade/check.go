@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
@@ -111,7 +113,20 @@ func checkSigner(home *config.Home, state *chain.State, record []byte) (problems
 	if _, err := os.Stat(filepath.Join(home.Config.DataDirectory, replica.KeyInUseFileName)); err == nil {
 		problems = append(problems, fmt.Errorf("the data directory has %s, so the validator does not start; see docs/runbooks.md", replica.KeyInUseFileName))
 	}
+	if err := checkCreatable(home.Config.SignerMarkFile); err != nil {
+		problems = append(problems, fmt.Errorf("signer_mark_file %s cannot be written: %w", home.Config.SignerMarkFile, err))
+	}
 	return problems
+}
+
+// checkCreatable reports why this user cannot create path and its missing parent directories.
+func checkCreatable(path string) error {
+	parent := filepath.Dir(path)
+	err := unix.Access(parent+"/", unix.W_OK|unix.X_OK)
+	if errors.Is(err, os.ErrNotExist) && parent != path {
+		return checkCreatable(parent)
+	}
+	return err
 }
 
 // checkReferenceFiles covers every firm for a validator, because a change of the validator set can assign it any.
