@@ -6,7 +6,7 @@
 
 - **Symptom and cause.** Without the commit of an earlier release, `.ci/upgrade.sh` tested nothing and exited with 0.
 - **Fix.** It exits with 1, except under `.ci/run`.
-- **Open** as `shallow-clone-skips-upgrade-check`: `.ci/run` lists the skip and passes, because nothing guarantees that a CI checkout has the history.
+- **Later fix.** `.ci/run` at first listed the skip and passed, in case a CI checkout lacked the history. It now fails too.
 - **Test.** `TestUpgradeCheckFailsWithoutTheGitHistory`.
 
 ## Unanswered reads

@@ -24,3 +24,5 @@ return to 0.2.0 and pass the stop there. At the time of the survey, the node see
 
 **Tests.** `TestLyingSourceDoesNotSelectProtocol2AtAPassedStop`, `TestLyingSourceDoesNotSelectProtocol2AtAStopThatIsTheLastHeight`, `TestConsensusCommitsAProtocol2StopOnlyAfterTheSurvey`.
 `TestSurveyBeforeAQuorumStoresTheStopDoesNotSelectProtocol2` is expected to fail.
+
+**The open part ended** with [the upgrade to protocol 4](protocol-4-switch.md#what-a-check-beforehand-made-possible), which also replaced some of these tests.

@@ -24,3 +24,5 @@
   SDK and nodes use the files once the operators have written them. The command [asks for the predecessor](lookalikes-skip-unmarked-predecessor.md) of such a chain only once they have.
 - **Tests.** `TestLookalikeFileHasTheReferencesThatAnOldExportForgot`, `TestForgottenReferencesComeOnlyFromTheExportedBranch`, `TestFirmWithoutAReferenceFileNeedsItsOwnLookalikeFile`, and the expected
   failure `TestSuccessorWithoutAnyReferenceFilePaysNothingAgain`.
+
+**The open part ended** with [the upgrade to protocol 4](protocol-4-switch.md#what-a-check-beforehand-made-possible), which also replaced some of these tests.

@@ -31,3 +31,5 @@ The restore then writes and syncs the same records as catch-up, so a rule that s
 **Tests.** `TestFollowerAboveAStopNeedsNoRecordToRestart`, `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`,
 `TestFollowerThatAnEarlierReleaseRestoredIntoANewDirectoryDoesNotPassAStop`, `TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop`.
 `TestFollowerThatAnEarlierReleaseRestoredHeightByHeightDoesNotPassAStop` is expected to fail.
+
+**The open part ended** with [the upgrade to protocol 4](protocol-4-switch.md#what-a-check-beforehand-made-possible), which also replaced some of these tests.
