@@ -139,7 +139,7 @@ func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundl
 		if tree != noTree {
 			// A node that has just become a root has not verified what its former parent still sends.
 			if held.receivedTrees.Add(tree); isVerified {
-				s.queueBundle(tree, held, source == s.self || !topology.RootTrees.Contains(tree))
+				s.queueBundle(tree, held, source == s.self || (!topology.RootTrees.Contains(tree) && !s.isDistrusted(tree, source)))
 			}
 		}
 		if missing := s.puller.missingBundles[bundle.Key]; missing != nil {

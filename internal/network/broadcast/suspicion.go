@@ -13,8 +13,10 @@ const (
 	minParentDelay = 250 * time.Millisecond
 	// minParentAge excuses a new parent, which may have relayed a bundle before this node was its child.
 	minParentAge = 500 * time.Millisecond
-	// Only a root verifies what it relays. Another parent has invalidGraceIntervals to leave its own faulty parent.
+	// Only a root verifies what it relays. Another parent has invalidGraceIntervals to find an invalid bundle too. For
+	// distrustPeriod it then marks what it relays as unverified, so that only the faulty relay's own children see a repeat.
 	invalidGraceIntervals = 3
+	distrustPeriod        = time.Minute
 )
 
 // suspicion is one bundle of a committed block that a parent has not sent yet.
@@ -80,15 +82,19 @@ func (s *Service) judgeSource(held *poolEntry) {
 		return
 	}
 	for tree, roots := range s.config.Overlay.GetTopology().Roots {
-		state := &s.trees[tree]
+		state, isDistrusted := &s.trees[tree], s.isDistrusted(overlay.Tree(tree), held.source)
 		graceEndTime := state.invalidTime + invalidGraceIntervals*max(s.view.Parameters.GetBlockInterval(), time.Second)
 		switch {
 		case !held.receivedTrees.Contains(overlay.Tree(tree)):
-		case slices.Contains(roots, held.source) || (state.invalidSource == held.source && held.arrivalTime > graceEndTime):
+		case slices.Contains(roots, held.source) || (isDistrusted && held.arrivalTime > graceEndTime):
 			state.invalidSource = transport.PeerID{}
 			s.config.Overlay.AvoidParent(held.source)
-		case state.invalidSource != held.source:
+		case !isDistrusted:
 			state.invalidSource, state.invalidTime = held.source, s.getNow()
 		}
 	}
+}
+
+func (s *Service) isDistrusted(tree overlay.Tree, parent transport.PeerID) bool {
+	return s.trees[tree].invalidSource == parent && s.getNow() < s.trees[tree].invalidTime+distrustPeriod
 }

@@ -58,6 +58,11 @@ func (c *capacityMeter) addBlock(now time.Duration, cost types.Work) {
 	c.costSum, c.secondsSum, c.busyTime = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+c.busyTime.Seconds(), 0
 }
 
+// isSaturated reports whether this node was busy for more than half of the recent block intervals.
+func (c *capacityMeter) isSaturated(parameters *types.Parameters) bool {
+	return 2*(1-sampleDecay)*c.secondsSum > parameters.GetBlockInterval().Seconds()
+}
+
 // getBudget returns the cost that this node can check in a block interval.
 func (c *capacityMeter) getBudget(parameters *types.Parameters) types.Work {
 	blockCount := c.secondsSum / (targetUtilization * parameters.GetBlockInterval().Seconds())

@@ -238,3 +238,34 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestHonestRelaysBelowAFaultyOneKeepTheirChildren(t *testing.T) {
+	cluster := newCluster(t, 100, 0)
+	getChildren := func(node *testNode) []transport.PeerID { return node.overlay.GetTopology().Children[0] }
+	findNode := func(id transport.PeerID) *testNode {
+		return cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return node.endpoint.ID == id })]
+	}
+	faulty, parents := findNode(getChildren(cluster.findRoot(0))[0]), map[*testNode]transport.PeerID{}
+	if len(getChildren(findNode(getChildren(faulty)[0]))) == 0 {
+		t.Fatal("the faulty relay has no grandchildren")
+	}
+	for _, node := range cluster.nodes {
+		parents[node] = node.overlay.GetTopology().Parents[0]
+	}
+	for number := range 200 {
+		if number%10 == 0 {
+			cluster.commitBlock()
+		}
+		faulty.broadcast.Relay(0, []broadcast.Bundle{newForgedBundle(number)})
+		cluster.scheduler.RunFor(100 * time.Millisecond)
+	}
+	movedCount := 0
+	for node, parent := range parents {
+		if parent != faulty.endpoint.ID && node.overlay.GetTopology().Parents[0] != parent {
+			movedCount++
+		}
+	}
+	if movedCount > 0 || len(getChildren(faulty)) > 0 {
+		t.Errorf("%d validators have left an honest parent, and %d keep the faulty one", movedCount, len(getChildren(faulty)))
+	}
+}

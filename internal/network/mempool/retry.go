@@ -17,6 +17,8 @@ const (
 	maxBackoffCount = 4
 	// The oldest maxOverdueBytes of a share are sent to the proposers directly, if they are overdue.
 	maxOverdueBytes = 64 << 10
+	// A backlog has at least minBacklogBytes, and has waited for minBacklogIntervals.
+	minBacklogBytes, minBacklogIntervals = maxOverdueBytes, 2
 )
 
 // retryState keeps the retries of a share below twice what the trees have delivered for it.
@@ -32,6 +34,13 @@ func (m *Mempool) getEchoTimeout() time.Duration {
 	return max(limits.MinEchoTimeout, 3*m.forwarder.echoTime)
 }
 
+// hasBacklog reports whether the load explains the delay of queue. The roots then hold its bundles, and copies would only add to that load.
+func (m *Mempool) hasBacklog(queue *submissionQueue) bool {
+	parameters := &m.view.Parameters
+	return queue.byteCount >= minBacklogBytes && m.meter.isSaturated(parameters) &&
+		m.getNow() >= queue.all.getFront().submission.submitted.time+minBacklogIntervals*parameters.GetBlockInterval()
+}
+
 // handleEcho records that a submitted bundle is in the pools, so that a block may take it.
 func (m *Mempool) handleEcho(own *entry) {
 	state, queue := own.submission, own.submission.queue
@@ -42,7 +51,10 @@ func (m *Mempool) handleEcho(own *entry) {
 		queue.progressTimes[state.tree] = state.echo.time
 	}
 	queue.echoed.pushBack(own, &state.stateLink)
-	queue.retryBytes, queue.backoffCount, queue.probeTime = min(queue.retryBytes+2*len(own.Bytes), maxRetryBytes), 0, 0
+	queue.retryBytes, queue.backoffCount = min(queue.retryBytes+2*len(own.Bytes), maxRetryBytes), 0
+	if !m.hasBacklog(queue) {
+		queue.probeTime = 0
+	}
 	// The echo of a retried bundle may be that of any attempt.
 	if state.attemptCount == 1 {
 		m.forwarder.echoTime += (min(state.echo.time-state.sendTime, time.Second) - m.forwarder.echoTime) / 8
@@ -67,6 +79,9 @@ func (m *Mempool) scheduleRetries() {
 // retryLostBundles sends the bundles that have not come back to their next trees, the oldest first.
 func (m *Mempool) retryLostBundles(queue *submissionQueue) {
 	now, timeout := m.getNow(), m.getEchoTimeout()
+	if m.hasBacklog(queue) {
+		queue.retryBytes = 0
+	}
 	for queue.retryBytes > 0 || now >= queue.probeTime {
 		var lost *entry
 		for tree := range queue.inFlight {
@@ -130,6 +145,9 @@ func (m *Mempool) listOverdueSubmissions() (overdue []*entry) {
 	// A follower sees no slice, so only a commit tells it that a bundle was omitted.
 	overdueTime, seesSlices := m.getOverdueTime(), m.config.Overlay.GetTopology().IsValidator()
 	for _, queue := range m.forwarder.queues {
+		if m.hasBacklog(queue) {
+			continue
+		}
 		byteCount := 0
 		for pending := range queue.all.iterateValues() {
 			if submitted := pending.submission.submitted; byteCount >= maxOverdueBytes || submitted.time > overdueTime || (!seesSlices && submitted.height == m.view.GetHeight()) {

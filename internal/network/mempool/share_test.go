@@ -7,7 +7,10 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -139,5 +142,23 @@ func TestCostCoversEveryLimitOfABlock(t *testing.T) {
 		if count := uint64(parameters.MaxBlockWork / getCost(bundle, &parameters)); count > expected || count < expected*95/100 {
 			t.Errorf("%d bundles fit by their cost, expected about %d", count, expected)
 		}
+	}
+}
+
+func TestBacklogOfASaturatedNetworkIsNotCopiedToProposers(t *testing.T) {
+	cluster, directCount := newSlowCluster(t), 0
+	cluster.submitBundles(cluster.findLeaf(), newBundles(1, 0, 0, 200, 1000)...)
+	cluster.scheduler.RunFor(minBacklogIntervals * time.Second)
+	cluster.isDropped = func(message *simnet.Message) bool {
+		if message.Channel == transport.Mempool && overlay.Tree(message.Payload[1]) == noTree {
+			directCount++
+		}
+		return false
+	}
+	for range 4 {
+		cluster.commitBlock(cluster.buildBlock()...)
+	}
+	if directCount > 0 {
+		t.Errorf("the entry node sent %d messages to proposers", directCount)
 	}
 }
