@@ -102,3 +102,18 @@ func TestBatchThatAProxyRefusesIsSignedAgainInParts(t *testing.T) {
 		t.Errorf("%d rows were signed and IsRepeat is %t, expected 1000 and false", signedRowCount, results[0].IsRepeat)
 	}
 }
+
+func TestPaidRowsBehindUndecidedOnesAreAnsweredWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	f, paid := newFixture(t, longWindow), newRows(0, "paid-", 2)
+	first := f.settleEach(f.newClient(0), paid)
+	for _, node := range f.nodes[:3] {
+		node.kill()
+	}
+	c := f.newClient(0)
+	if err := c.Submit(t.Context(), []client.Transfer{paid[0], newRow(0, "unpaid", 1)}, func([]client.Result) {}); err != nil {
+		t.Fatal(err)
+	}
+	f.submitEach(c, newRows(0, "undecided-", 2000))
+	f.requireSamePositions(first[1:], f.settle(c, paid[1]))
+}

@@ -21,9 +21,10 @@ type outgoingBatch struct {
 	entries  []*entry
 	rowCount int
 	rowBytes int
-	// data, firmID and lastHeight, the end of the window, are set by signing.
+	// data, firmID, work and lastHeight, the end of the window, are set by signing.
 	data       []byte
 	firmID     types.FirmID
+	work       int64
 	lastHeight types.Height
 	// wasChecked says that this client found all references unused.
 	wasChecked bool
@@ -42,6 +43,16 @@ type outgoingBatch struct {
 }
 
 func (b *outgoingBatch) getQueue() *firmQueue { return b.entries[0].queue }
+
+// setAttempt sets or clears attempt, and keeps commitWindow.sentWork equal to the work of the batches that have one.
+func (b *outgoingBatch) setAttempt(a *attempt) {
+	if b.attempt != nil {
+		b.getQueue().commits.sentWork.Add(-b.work)
+	}
+	if b.attempt = a; a != nil {
+		b.getQueue().commits.sentWork.Add(b.work)
+	}
+}
 
 // packBatches distributes entries over batches, in order of each batch's first entry.
 func packBatches(entries []*entry, maxBatch, maxBytes int) []*outgoingBatch {
@@ -130,7 +141,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) {
 		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
-	batch.firmID = signed.Signers[0].Firm
+	batch.firmID, batch.work = signed.Signers[0].Firm, int64(signed.GetWork())
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	saltSeed, firstRow := new(signed.GetRowSaltSeed()), 0
 	for _, e := range batch.entries {

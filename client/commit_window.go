@@ -22,7 +22,8 @@ const (
 // commitWindow bounds the work of one firm's rows between their reference check and their results, by the windows that the
 // entry nodes name. It also follows the firm's receipts, which tell a queue from a node that withholds batches.
 type commitWindow struct {
-	activeWork atomic.Int64
+	// sentWork is that of the batches which rely on an attempt. After the limit has fallen, signed batches wait too.
+	activeWork, sentWork atomic.Int64
 
 	mutex    sync.Mutex
 	claims   map[*node]windowClaim
@@ -39,9 +40,14 @@ type windowClaim struct {
 type receiptProgress struct {
 	// receiptTime is when one last arrived, and latestSendTime the latest at which a batch with receipts was sent.
 	receiptTime, latestSendTime time.Time
-	// loadTime is when the window was last full, or a receipt late.
-	loadTime time.Time
+	// fullTime is when the window last held rows back, and lateTime when a receipt was last late.
+	fullTime, lateTime time.Time
+	// meanDelay is a moving average of the time from signing to the receipt.
+	meanDelay time.Duration
 }
+
+// isOverloaded reports whether the firm offers more than its window takes.
+func (p receiptProgress) isOverloaded() bool { return time.Since(p.fullTime) < windowClaimLifetime }
 
 // recordClaim sets the limit by the highest recent claim. A false high one only gets batches refused by the other nodes,
 // while a false low one would throttle the firm. A quarter is added, so that a node has batches to admit at each commit.
@@ -59,22 +65,25 @@ func (w *commitWindow) recordClaim(n *node, work types.Work) {
 	}
 }
 
-// getFreeWork may return a negative value after the limit has fallen.
-func (w *commitWindow) getFreeWork() int64 {
+func (w *commitWindow) getLimit() int64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return int64(w.limit) - w.activeWork.Load()
+	return int64(w.limit)
 }
 
-func (w *commitWindow) recordLoad() {
+func (w *commitWindow) recordFull() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.progress.loadTime = time.Now()
+	w.progress.fullTime = time.Now()
 }
 
-func (w *commitWindow) recordReceipt(sendTime time.Time) {
+func (w *commitWindow) recordReceipt(sendTime time.Time, delay time.Duration, isLate bool) {
+	const inverseWeight = 16
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.progress.meanDelay += (delay - w.progress.meanDelay) / inverseWeight; isLate {
+		w.progress.lateTime = time.Now()
+	}
 	if w.progress.receiptTime = time.Now(); sendTime.After(w.progress.latestSendTime) {
 		w.progress.latestSendTime = sendTime
 	}

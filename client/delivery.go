@@ -23,14 +23,12 @@ const (
 	signatureCheckTime = 100 * time.Microsecond
 )
 
-var errTooManyLookalikes = errors.New("the reference window has reached its limit of lookalikes of this reference, " +
-	"and the row waits until they leave it; submit it again later, or use references that differ in their letters or digits")
-
 // delivery sends signed batches to entry nodes until each has a receipt or cannot execute any more.
 // Sending the same bytes again is always safe, so any doubt about a node leads to another one.
 type delivery struct {
 	*job
 	batches      []*outgoingBatch
+	signingTime  time.Time
 	pendingCount int
 	attempts     []*attempt
 	events       chan attemptEvent
@@ -45,7 +43,7 @@ type delivery struct {
 }
 
 func (j *job) deliverBatches(batches []*outgoingBatch) {
-	d := &delivery{job: j, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
+	d := &delivery{job: j, batches: batches, signingTime: time.Now(), pendingCount: len(batches), events: make(chan attemptEvent)}
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	for d.sendDueBatches(); d.pendingCount > 0; {
@@ -87,13 +85,13 @@ func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 // sendDueBatches sends as many as the upload window of the largest one's firm allows. Batches may exceed
 // its limit twofold, so that they go before further rows are checked.
 func (d *delivery) sendDueBatches() {
-	for due := d.collectDueBatches(); len(due) > 0; {
+	for due := selectWithinWindows(d.collectDueBatches()); len(due) > 0; {
 		window := &slices.MaxFunc(due, func(a, b *outgoingBatch) int { return len(a.data) - len(b.data) }).getQueue().uploads
 		pendingBytes, limit := window.getUsage()
 		if pendingBytes >= 2*limit {
 			return
 		}
-		entryNode := d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.pendingRowCount.Load()))
+		entryNode := d.selectEntryNode(due)
 		count, byteCount := 1, len(due[0].data)
 		for ; count < len(due) && byteCount+len(due[count].data) <= min(entryNode.bodyLimit.getBytes(), int(2*limit)); count++ {
 			byteCount += len(due[count].data)
@@ -101,6 +99,35 @@ func (d *delivery) sendDueBatches() {
 		d.startAttempt(entryNode, due[:count], window.startUpload(byteCount))
 		due = due[count:]
 	}
+}
+
+// selectWithinWindows deletes those of due that their commit windows cannot take.
+func selectWithinWindows(due []*outgoingBatch) []*outgoingBatch {
+	freeWork := map[*commitWindow]int64{}
+	return slices.DeleteFunc(due, func(batch *outgoingBatch) bool {
+		window := &batch.getQueue().commits
+		work, isKnown := freeWork[window]
+		if !isKnown {
+			if work = window.getLimit() - window.sentWork.Load(); work <= 0 {
+				window.recordFull()
+			}
+		}
+		freeWork[window] = work - batch.work
+		return work <= 0
+	})
+}
+
+// selectEntryNode prefers an own node for the batches of one overloaded firm, because it needs no attestation of another.
+func (d *delivery) selectEntryNode(due []*outgoingBatch) *node {
+	f := due[0].entries[0].findFirm()
+	if f != nil && f.queue.commits.getProgress().isOverloaded() && due[len(due)-1].getQueue() == f.queue {
+		for _, n := range excludeNodes(f.trustedNodes, d.previousNodes) {
+			if n.Firm == f.Firm && n.isHealthy() && !n.isAvoidedAsEntry() {
+				return n
+			}
+		}
+	}
+	return d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.pendingRowCount.Load()))
 }
 
 func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *upload) {
@@ -118,7 +145,7 @@ func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *u
 		a.overdueHeight = verifiedHeight + overdueBlockCount<<getSlowdown(d.overdueCount)
 	}
 	for _, batch := range due {
-		batch.attempt = a
+		batch.setAttempt(a)
 	}
 	d.attempts = append(d.attempts, a)
 	go d.runAttempt(ctx, a, d.events)
@@ -166,7 +193,8 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	if batch.isDone || batch.attempt != a {
 		return
 	}
-	d.lastErr, batch.attempt = err, nil
+	d.lastErr = err
+	batch.setAttempt(nil)
 	if isPermanent(err) || errors.Is(err, ErrUnauthorized) {
 		batch.refusal, batch.refusingNodes = err, appendNodeOnce(batch.refusingNodes, a.node)
 		batch.refusalCount++
@@ -218,6 +246,7 @@ func (d *delivery) replaceBatch(batch *outgoingBatch) {
 }
 
 func (d *delivery) markDone(batch *outgoingBatch) {
+	batch.setAttempt(nil)
 	batch.isDone = true
 	d.pendingCount--
 }
@@ -242,7 +271,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		return
 	}
 	d.markDone(batch)
-	d.stalls.recordReceipts(a, &batch.getQueue().commits)
+	d.stalls.recordReceipts(a, &batch.getQueue().commits, d.signingTime)
 	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	d.rechecks = append(d.rechecks, d.finishBatch(batch, outcomes, claimsRepeat)...)
 }
@@ -256,7 +285,7 @@ func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, c
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
 			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(j.genesis.Parameters.ReferenceWindow))
-			e.delayCause, rechecks = errTooManyLookalikes, append(rechecks, e)
+			e.isDuplicate, rechecks = true, append(rechecks, e)
 			releaseWork(e)
 		} else {
 			results := e.newResults()
@@ -303,7 +332,7 @@ func (d *delivery) abandonAttempt(a *attempt) {
 	d.stallCount++
 	for _, batch := range a.batches {
 		if batch.attempt == a {
-			batch.attempt = nil
+			batch.setAttempt(nil)
 			batch.failureCount++
 		}
 	}

@@ -19,8 +19,7 @@ const (
 	releaseInterval = 10 * time.Millisecond
 	// The deadlines of one job's entries differ by at most 1/deadlineSpreadDivisor of Options.Timeout.
 	deadlineSpreadDivisor = 32
-	// A waiting row is not started in the last quarter of its timeout, or the last maxStartMargin. In a lasting
-	// overload, every row would otherwise be signed just before its deadline, and execute without a result.
+	// maxStartMargin bounds the part of getStartMargin that does not depend on receipts.
 	maxStartMargin = 10 * time.Second
 )
 
@@ -61,7 +60,7 @@ func (q *firmQueue) getFreeRowCount() int {
 
 // takeStartableEntries removes the entries that fit the windows, and adds their work to the commit window.
 func (q *firmQueue) takeStartableEntries(maxBatch int) []*entry {
-	freeWork, freeRowCount := q.commits.getFreeWork(), q.getFreeRowCount()
+	freeWork, freeRowCount := q.commits.getLimit()-q.commits.activeWork.Load(), q.getFreeRowCount()
 	count, transferCount, work := 0, 0, int64(0)
 	for ; count < len(q.entries) && work < freeWork && freeRowCount > 0; count++ {
 		e := q.entries[count]
@@ -76,9 +75,15 @@ func (q *firmQueue) takeStartableEntries(maxBatch int) []*entry {
 		work, freeRowCount = work+e.work, freeRowCount-e.countReferences()
 	}
 	if q.commits.activeWork.Add(work); work >= freeWork {
-		q.commits.recordLoad()
+		q.commits.recordFull()
 	}
 	return q.takeEntries(count)
+}
+
+// getStartMargin returns how long before its deadline a waiting row is given up. In a lasting overload, every row
+// would otherwise be signed just before its deadline, and execute without a result.
+func (q *firmQueue) getStartMargin(timeout time.Duration) time.Duration {
+	return min(max(min(timeout/4, maxStartMargin), 2*q.commits.getProgress().meanDelay), timeout*3/4)
 }
 
 func (q *firmQueue) takeEntries(count int) []*entry {
@@ -173,14 +178,13 @@ func (d *dispatcher) releaseBacklogs() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.releaseTimer = nil
-	minDeadline := time.Now().Add(min(d.options.Timeout/4, maxStartMargin))
 	for _, q := range d.queues {
 		if !q.hasBacklog {
 			continue
 		}
 		if d.lifetime.Err() != nil {
 			d.failEntries(q.takeEntries(len(q.entries)), context.Cause(d.lifetime))
-		} else if count := countEntriesBefore(q.entries, minDeadline); count > 0 {
+		} else if count := countEntriesBefore(q.entries, time.Now().Add(q.getStartMargin(d.options.Timeout))); count > 0 {
 			d.failEntries(q.takeEntries(count), q.checks.addLastError(errBacklogTimeout))
 		}
 		d.startBacklogJobs(q.takeStartableEntries(d.options.MaxBatch))

@@ -45,8 +45,8 @@ func TestOneNodeCannotLowerTheWindowThatAnotherNames(t *testing.T) {
 		window, first, second := &newFirmQueue(nil, nil, 1).commits, new(node), new(node)
 		expectLimit := func(n *node, claim types.Work, expected int64) {
 			t.Helper()
-			if window.recordClaim(n, claim); window.getFreeWork() != expected {
-				t.Errorf("after a claim of %d the limit is %d, expected %d", claim, window.getFreeWork(), expected)
+			if window.recordClaim(n, claim); window.getLimit() != expected {
+				t.Errorf("after a claim of %d the limit is %d, expected %d", claim, window.getLimit(), expected)
 			}
 		}
 		expectLimit(first, 1<<64-1, maxWindowWork*5/4)
@@ -55,4 +55,20 @@ func TestOneNodeCannotLowerTheWindowThatAnotherNames(t *testing.T) {
 		time.Sleep(2 * windowClaimLifetime)
 		expectLimit(second, 0, minWindowWork)
 	})
+}
+
+func TestSignedBatchesWaitAfterTheWindowHasShrunk(t *testing.T) {
+	queue := newFirmQueue(nil, nil, 1)
+	queue.commits.recordClaim(new(node), 800)
+	var batches []*outgoingBatch
+	for range 10 {
+		batches = append(batches, &outgoingBatch{entries: []*entry{{queue: queue}}, work: 400})
+	}
+	batches[0].setAttempt(new(attempt))
+	if count := len(selectWithinWindows(batches[1:])); count != 2 {
+		t.Errorf("%d batches may be sent, expected 2", count)
+	}
+	if batches[0].setAttempt(nil); queue.commits.sentWork.Load() != 0 {
+		t.Errorf("sentWork is %d without an attempt", queue.commits.sentWork.Load())
+	}
 }

@@ -57,6 +57,8 @@ type entry struct {
 	replacedRows []signedRows
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
+	// isDuplicate holds from a receipt that used no reference until the index has covered its block.
+	isDuplicate bool
 	// delayCause, if set, says why the entry waits for a later reference check.
 	delayCause error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.

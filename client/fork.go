@@ -37,7 +37,7 @@ type ForkError struct {
 }
 
 func (e *ForkError) Error() string {
-	text := fmt.Sprintf("the chain has forked at height %d (%s, %d validators named)", e.Verdict.Height, cmp.Or(string(e.Verdict.Class), string(e.Verdict.Result)), len(e.Verdict.Culprits))
+	text := fmt.Sprintf("the chain has forked at height %d (%s, %d validators named)", e.Verdict.Height, cmp.Or(e.Verdict.Class, string(e.Verdict.Result)), len(e.Verdict.Culprits))
 	switch {
 	case e.SaveErr != nil:
 		return fmt.Sprintf("%s; saving the proof failed: %v", text, e.SaveErr)

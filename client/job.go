@@ -20,6 +20,8 @@ const (
 	maxCheckReferences = 1024
 )
 
+var errTooManyLookalikes = fmt.Errorf("the row waits until %d lookalikes of its reference have left the reference window", types.MaxLookalikes)
+
 // job takes the entries of one linger period to their results: check, sign, deliver, and check
 // again whatever did not execute. Each step owns its entries, and finishes them or hands them on.
 type job struct {
@@ -129,7 +131,7 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 // routeEntries decides what follows from each entry's reference check. It refuses an entry only once the index
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
-	var used, undecided, unconfirmed []*entry
+	var used, undecided, unconfirmed, postponed []*entry
 	unused := entries[:0]
 	for _, e := range entries {
 		switch {
@@ -147,6 +149,8 @@ func (j *job) routeEntries(entries []*entry) {
 			used = append(used, e)
 		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
 			j.failEntries(StatusUnknown, errNoIndexAccess, e)
+		case e.isDuplicate:
+			postponed = append(postponed, e)
 		case e.coveredHeight < e.requiredHeight && (!e.isReplaceable || e.refusal != nil):
 			undecided = append(undecided, e)
 		case e.refusal != nil:
@@ -169,10 +173,25 @@ func (j *job) routeEntries(entries []*entry) {
 	if len(unconfirmed) > 0 {
 		j.steps.Go(func() { j.checkAtCurrentHeight(unconfirmed) })
 	}
+	j.postponeEntries(postponed)
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
 		j.signAndDeliver(unused)
 	}
+}
+
+// postponeEntries moves entries, whose references have too many lookalikes in the window, to a job whose timeout starts
+// after that window. The chain is paying those lookalikes, so the wait is no failure.
+func (j *job) postponeEntries(entries []*entry) {
+	if len(entries) == 0 {
+		return
+	}
+	parameters := &j.genesis.Parameters
+	deadline := time.Now().Add(time.Duration(parameters.ReferenceWindow)*parameters.GetBlockInterval() + j.options.Timeout)
+	for _, e := range entries {
+		e.isDuplicate, e.delayCause, e.deadline = false, errTooManyLookalikes, deadline
+	}
+	j.steps.Go(func() { j.runJob(entries) })
 }
 
 // checkAtCurrentHeight checks entries again. A stale "unused" suffices for signing, because the chain checks the later

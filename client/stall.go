@@ -47,14 +47,12 @@ func (s *stallDetector) getReceiptTimeout() time.Duration {
 	return 2*s.blockInterval + receiptProcessingTime + receiptRoundTripCount*time.Duration(s.pool.networkDelay.Load())
 }
 
-func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow) {
+func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow, signingTime time.Time) {
 	now := time.Now()
 	a.hasReceipts = true
 	a.node.receiptTime.advanceTo(now)
 	s.includedSendTime.advanceTo(a.sendTime)
-	if window.recordReceipt(a.sendTime); a.stall == noStall && now.Sub(a.sendTime) > s.getReceiptTimeout() {
-		window.recordLoad()
-	}
+	window.recordReceipt(a.sendTime, now.Sub(signingTime), a.stall == noStall && now.Sub(a.sendTime) > s.getReceiptTimeout())
 	if a.stall == downStall {
 		s.falseAlarmTime.advanceTo(now)
 	}
@@ -62,8 +60,14 @@ func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow) {
 
 // findStall judges a, which isFirst if no earlier attempt of its delivery has stalled. hasMissedBlocks says that the chain has reached a.overdueHeight.
 func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) stall {
-	isDue := time.Since(a.sendTime) > a.answerDelay
-	isOmitted := isDue && slices.ContainsFunc(a.listPendingQueues(), func(q *firmQueue) bool { return s.isOmitted(a, &q.commits, isFirst, hasMissedBlocks) })
+	queues, answerDelay := a.listPendingQueues(), a.answerDelay
+	// Nodes answer late and fail probes in an overload, and a fast failover gains nothing for rows that wait anyway.
+	isOverloaded := len(queues) > 0 && !slices.ContainsFunc(queues, func(q *firmQueue) bool { return !q.commits.getProgress().isOverloaded() })
+	if isOverloaded {
+		answerDelay = max(answerDelay, s.getReceiptTimeout())
+	}
+	isDue := time.Since(a.sendTime) > answerDelay
+	isOmitted := isDue && slices.ContainsFunc(queues, func(q *firmQueue) bool { return s.isOmitted(a, &q.commits, isFirst, hasMissedBlocks) })
 	if !isOmitted {
 		a.omissionTime = time.Time{}
 	} else if a.omissionTime.IsZero() {
@@ -72,7 +76,7 @@ func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) sta
 	switch {
 	case isDue && !a.hasAnswered:
 		return silenceStall
-	case (isDue || isFirst) && s.isNodeDown(a):
+	case (isDue || isFirst) && !isOverloaded && s.isNodeDown(a):
 		return downStall
 	case isOmitted && time.Since(a.omissionTime) >= s.pool.getMaxLag(a.node):
 		return omissionStall
@@ -92,7 +96,7 @@ func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, has
 	// Heights alone mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
 	isLate := hasMissedBlocks && age > timeout+a.upload.allowance
 	isSmall := window.activeWork.Load() <= smallFirmWork
-	isLoaded := time.Since(progress.loadTime) < loadMemory
+	isLoaded := min(time.Since(progress.fullTime), time.Since(progress.lateTime)) < loadMemory
 	if isLoaded || (!isSmall && a.node.receiptTime.getTime().After(a.sendTime)) {
 		isQueueAdvancing := time.Since(progress.receiptTime) < timeout && progress.latestSendTime.Sub(a.sendTime) < timeout
 		return isLate && (!isQueueAdvancing || age > maxQueueFactor*timeout)

@@ -62,11 +62,11 @@ func TestAnsweredAttemptStallsUnlessAQueueExplainsItsDelay(t *testing.T) {
 				f.window.activeWork.Store(smallFirmWork + 1)
 			}
 			if test.isFull {
-				f.window.recordLoad()
+				f.window.recordFull()
 			}
 			age := f.measureStall(func() {
 				if !test.isIdle {
-					f.recordReceipts(other, f.window)
+					f.recordReceipts(other, f.window, time.Now())
 				}
 			})
 			if age != test.expectedAge {
@@ -98,12 +98,14 @@ func TestAfterAFalseAlarmOnlyAStoppedNodeLosesItsBatches(t *testing.T) {
 		}
 		f.attempt.node.markDown(0)
 		expectStall(downStall)
-		f.recordReceipts(&attempt{node: new(node), sendTime: time.Now(), stall: downStall}, f.window)
+		f.recordReceipts(&attempt{node: new(node), sendTime: time.Now(), stall: downStall}, f.window, time.Now())
 		expectStall(noStall)
 		f.attempt.node.isStopped.Store(true)
 		expectStall(downStall)
 		f.attempt.node.isStopped.Store(false)
 		time.Sleep(falseAlarmMemory)
 		expectStall(downStall)
+		f.window.recordFull()
+		expectStall(noStall)
 	})
 }

@@ -130,3 +130,12 @@ func TestUploadWindowGrowsWithinSecondsAtTheStartAndAfterAPause(t *testing.T) {
 		link.requireSettlementWithin(c, "C", 10_000, 5*time.Second)
 	})
 }
+
+func TestWaitForLookalikesToLeaveTheWindowIsNoPartOfTheTimeout(t *testing.T) {
+	runOnUplink(t, fastLinkRate, 400*time.Millisecond, func(link *simulatedUplink, c *client.Client) {
+		link.update(func() {
+			link.hasTooManyLookalikes = func(height types.Height) bool { return height < 200 }
+		})
+		link.requireSettlementWithin(c, "A", 1, 5*time.Minute)
+	})
+}
