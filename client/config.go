@@ -65,7 +65,7 @@ type Config struct {
 	// ForkDirectory receives the proof of a fork. If it is empty, only ForkError holds the proof.
 	ForkDirectory string
 	// StateDirectory keeps the verified validator sets and the highest verified block between runs. Only the client's user may be
-	// able to write to it. If it is empty, each client starts from the genesis, and cannot compare its branch with that of an earlier run.
+	// able to write to it, and Submit fails if it cannot. If it is empty, each client starts from the genesis, and cannot compare its branch with that of an earlier run.
 	StateDirectory string
 	// Layouts are the declared layouts of payment files, by name.
 	Layouts map[string]FileLayout

@@ -31,7 +31,7 @@ type Options struct {
 	// node's, while rows are pending (default 2 s).
 	CrossCheckInterval time.Duration
 	// Logger receives the warning that the config's endpoints cannot replace a firm's own nodes, and
-	// that of a damaged block file in the state directory (default slog.Default()).
+	// those about the state directory (default slog.Default()).
 	Logger *slog.Logger
 }
 

@@ -1,5 +1,7 @@
 # On a slow uplink, a payment file congested itself
 
+[The upload window](sdk-flow-control.md) has replaced this fix, and ended the case that it left open.
+
 - **Found by** a model tester of the clients, on real processes with traffic shaping.
 - **Symptom.** At 1 Mbit/s, 22,781 of 30,000 rows were `unknown` after 180 s and 22.6 MB. They need about 3.5 MB. Nothing was paid twice.
 - **Cause.** A request that was still being sent counted as a silent node. Its copies shared the link, none arrived in time, and the next attempt was as large.
