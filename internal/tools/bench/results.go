@@ -17,6 +17,7 @@ const (
 	BalancesFileName = "balances.csv"
 	SummaryFileName  = "summary.json"
 	TimelineFileName = "timeline.csv"
+	FirmsFileName    = "firms.csv"
 	// OpeningBalancesFileName holds the balances that an existing devnet had before the run.
 	OpeningBalancesFileName = "opening_balances.csv"
 )

@@ -180,7 +180,7 @@ func (r *runner) clearOutputs() error {
 	if directory := r.getOutputPath(LocalDevnetName); r.DevnetDirectory == "" && devnet.Exists(directory) {
 		return fmt.Errorf("%s is the cluster of an earlier run; remove it or choose another --out", directory)
 	}
-	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, CostsFileName, UsageFileName, OpeningBalancesFileName} {
+	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, FirmsFileName, CostsFileName, UsageFileName, OpeningBalancesFileName} {
 		if err := os.Remove(r.getOutputPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -389,7 +389,7 @@ func (r *runner) saveBalances(ctx context.Context, fileName string) ([]types.Amo
 func (r *runner) writeOutputs(ctx context.Context, summary *Summary, opening []types.Amount) error {
 	w, results := r.replay.workload, r.replay.results
 	writeErr := errors.Join(writeResults(r.getOutputPath(ResultsFileName), results), writeTimeline(r.getOutputPath(TimelineFileName), w, results),
-		r.usage.writeCosts(r.getOutputPath(CostsFileName)), r.usage.writeSamples(r.getOutputPath(UsageFileName)))
+		r.usage.writeCosts(r.getOutputPath(CostsFileName)), r.usage.writeSamples(r.getOutputPath(UsageFileName)), summary.writeFirms(r.getOutputPath(FirmsFileName)))
 	final, checkErr := r.saveBalances(ctx, BalancesFileName)
 	if checkErr == nil {
 		r.logf("checking against the ledger model")

@@ -26,6 +26,8 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 	return []byte(formatMilliseconds(float32(m))), nil
 }
 
+func (m Milliseconds) formatCell() string { return cmp.Or(formatMilliseconds(float32(m)), "inf") }
+
 // Summary is the content of summary.json.
 type Summary struct {
 	TransferCount int `json:"transfer_count"`
@@ -54,8 +56,8 @@ type Summary struct {
 	StatusCounts           map[string]int `json:"status_counts"`
 	// ModelCheck is "passed", or the first disagreement with the ledger model.
 	ModelCheck string `json:"model_check"`
-	// Firms has the firms with rows. A group counts for the firm of its first row.
-	Firms []PartSummary `json:"firms"`
+	// Firms has the firms with rows. A group counts for the firm of its first row. FirmsFileName holds them.
+	Firms []PartSummary `json:"-"`
 	// Machines is set for a run from several machines.
 	Machines []PartSummary `json:"machines,omitempty"`
 }
@@ -151,6 +153,14 @@ func (s *Summary) writeFile(path string) error {
 	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
 
+func (s *Summary) writeFirms(path string) error {
+	return tablefile.WriteFile(path, []string{"firm", "transfer_count", "p50_ms", "p99_ms", "max_ms"}, func(writer *tablefile.Writer) {
+		for _, firm := range s.Firms {
+			writer.WriteRow(firm.Firms[0], strconv.Itoa(firm.TransferCount), firm.P50Ms.formatCell(), firm.P99Ms.formatCell(), firm.MaxMs.formatCell())
+		}
+	})
+}
+
 // WriteText writes the summary for a terminal.
 func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Transfers    %d (%d refused, %d unknown), %.0f executed a second, %.1f a signature\n",
@@ -198,13 +208,10 @@ func writeTimeline(path string, w *workload, results []result) error {
 			slices.Sort(entry.latencies)
 			cells := []string{strconv.Itoa(index), strconv.Itoa(len(entry.latencies)), strconv.Itoa(entry.receiptCount)}
 			for _, permille := range []int{500, 990, 1000} {
-				switch {
-				case len(entry.latencies) == 0:
+				if len(entry.latencies) == 0 {
 					cells = append(cells, "")
-				case math.IsInf(float64(getQuantile(entry.latencies, permille)), 0):
-					cells = append(cells, "inf")
-				default:
-					cells = append(cells, formatMilliseconds(float32(getQuantile(entry.latencies, permille))))
+				} else {
+					cells = append(cells, getQuantile(entry.latencies, permille).formatCell())
 				}
 			}
 			writer.WriteRow(cells...)
