@@ -134,24 +134,16 @@ func (c *Chain) SignStatement(statement types.Statement, validators *types.Valid
 	return types.SignedStatement{Statement: statement, Aggregate: types.Aggregate{Signers: signers, Signature: signature}}
 }
 
-// SignBundle returns batches as the node with entryIndex submits them in protocol, with an attestation of each validator in
-// attesterIndexes. Below types.Protocol4 it takes one batch.
-func (c *Chain) SignBundle(protocol types.ProtocolVersion, entryIndex int, batches []*types.Batch, attesterIndexes ...int) *types.Bundle {
+// SignBundle returns batches as the node with entryIndex submits them, with an attestation of each validator in
+// attesterIndexes.
+func (c *Chain) SignBundle(entryIndex int, batches []*types.Batch, attesterIndexes ...int) *types.Bundle {
 	id := types.HashBundle(GetNodeKey(entryIndex).GetPublicKey(), batches)
-	if protocol < types.Protocol4 {
-		if id = batches[0].ID; protocol == types.Protocol3 && len(attesterIndexes) == 0 {
-			attesterIndexes = []int{entryIndex}
-		}
-	}
 	var attestations []types.Attestation
 	for _, index := range attesterIndexes {
 		// Unlike types.NewAttestation, this is deterministic.
 		attestation := types.Attestation{Firm: batches[0].GetRowFirm(0), NodeKey: GetNodeKey(index).GetPublicKey()}
 		attestation.Signature = GetNodeKey(index).Sign(attestation.GetSignatureCheck(c.ID, id).Message)
 		attestations = append(attestations, attestation)
-	}
-	if protocol < types.Protocol4 {
-		return Must(batches[0].WithAttestations(attestations...)).AsLegacyBundle()
 	}
 	return Must(types.NewBundle(c.ID, GetNodeKey(entryIndex), batches, attestations...))
 }

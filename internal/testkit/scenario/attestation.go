@@ -15,13 +15,7 @@ func signAndAttest(body *types.BatchBody, key *crypto.Ed25519PrivateKey, home *c
 	if err != nil {
 		return nil, err
 	}
-	if home.Genesis.Version >= uint8(types.Protocol4) {
-		return types.NewBundle(chainID, home.NodeKey, []*types.Batch{batch})
-	}
-	if batch, err = batch.WithAttestations(types.NewAttestation(chainID, batch.ID, body.Signers[0].Firm, home.NodeKey)); err != nil {
-		return nil, err
-	}
-	return batch.AsLegacyBundle(), nil
+	return types.NewBundle(chainID, home.NodeKey, []*types.Batch{batch})
 }
 
 // loadFirmHome returns the home of the first validator of firm.

@@ -24,7 +24,7 @@ func (c *Cluster) sendToProposerOnly(sender *Node, period time.Duration) {
 			transfers[index] = types.Transfer{Credit: 1, Amount: 1, Reference: fmt.Sprintf("%024d-%04d", c.GetTime(), index)}
 		}
 		const messageVersion, noTree = 3, 255
-		payload := codec.AppendBytes([]byte{messageVersion, noTree}, c.Chain.SignBundle(view.Protocol, 0, []*types.Batch{c.Chain.SignTransfers(view.GetHeight()-1, transfers...)}).Bytes)
+		payload := codec.AppendBytes([]byte{messageVersion, noTree}, c.Chain.SignBundle(0, []*types.Batch{c.Chain.SignTransfers(view.GetHeight()-1, transfers...)}).Bytes)
 		sender.Endpoint.Send(view.Validators.GetValidator(view.GetProposer(sender.GetStatus().Position.Round)).NodeKey, transport.Mempool, payload)
 	})
 }

@@ -29,7 +29,7 @@ func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {
 }
 
 func (c *Cluster) signBundle(entry *Node, batches ...*types.Batch) *types.Bundle {
-	return c.Chain.SignBundle(entry.State.GetView().Protocol, entry.Endpoint.Label, batches)
+	return c.Chain.SignBundle(entry.Endpoint.Label, batches)
 }
 
 func (c *Cluster) scheduleBundling(entry *Node) {

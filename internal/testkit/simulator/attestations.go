@@ -13,19 +13,12 @@ import (
 
 // Simulated nodes have no index and no API, so this file attests batches as their entry node would have them attested.
 
-func (c *cluster) requiresAttestations(view *schedule.View) bool {
-	return view.Protocol >= types.Protocol3
-}
-
 // attestBatch returns a bundle of batch that counts in the height after its checked height: that of an own validator,
 // or one that random witnesses attest. Each copyNumber selects them anew.
 func (c *cluster) attestBatch(batch *types.Batch, copyNumber uint64) *types.Bundle {
 	view, batches := cmp.Or(c.commits.views[batch.CheckedHeight+1], c.commits.views[c.commits.tip+1]), []*types.Batch{batch}
 	if view == nil { // No node has started yet.
 		view = &schedule.View{Protocol: types.ProtocolVersion(c.chain.Genesis.Version), Validators: c.chain.Genesis.Validators}
-	}
-	if !c.requiresAttestations(view) {
-		return batch.AsLegacyBundle()
 	}
 	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(batch.ID[:]), copyNumber))
 	ownFirm, rule := c.chain.Genesis.Firms[batch.GetRowFirm(0)].Name, types.NewWitnessRule(view.Validators, nil)
@@ -39,23 +32,20 @@ func (c *cluster) attestBatch(batch *types.Batch, copyNumber uint64) *types.Bund
 		}
 		firm := view.Validators.GetValidator(index).Firm
 		if firm == ownFirm {
-			return c.chain.SignBundle(view.Protocol, identity, batches)
+			return c.chain.SignBundle(identity, batches)
 		}
 		if !slices.Contains(firms, firm) {
 			witnesses, firms = append(witnesses, identity), append(firms, firm)
 		}
 	}
-	return c.chain.SignBundle(view.Protocol, witnesses[0], batches, witnesses...)
+	return c.chain.SignBundle(witnesses[0], batches, witnesses...)
 }
 
-// hasVoidAttestations reports whether a change of the protocol or the validators has left batch without attestations that count in view.
+// hasVoidAttestations reports whether a change of the validators has left batch without attestations that count in view.
 func (c *cluster) hasVoidAttestations(batch *types.Bundle, view *schedule.View) bool {
-	if batch.IsLegacy() && view.Protocol >= types.Protocol4 {
-		return true
-	}
 	if len(batch.Attestations) == 0 {
 		index, isValidator := view.Validators.FindNodeKey(batch.EntryNode)
-		return c.requiresAttestations(view) && (!isValidator || view.Validators.GetValidator(index).Firm != c.chain.Genesis.Firms[batch.GetFirm()].Name)
+		return !isValidator || view.Validators.GetValidator(index).Firm != c.chain.Genesis.Firms[batch.GetFirm()].Name
 	}
 	var firms []string
 	for _, attestation := range batch.Attestations {
@@ -71,20 +61,17 @@ func (c *cluster) hasVoidAttestations(batch *types.Bundle, view *schedule.View) 
 // forgeProposedBatch returns, by the position, the batch of forgeBatch, or a validly signed one with no attestation or a forged one.
 func (a *adversary) forgeProposedBatch(view *schedule.View, round types.Round) *types.Bundle {
 	c, variant := a.cluster, (uint64(view.GetHeight())+uint64(round))%3
-	if variant == 0 || !c.requiresAttestations(view) {
+	if variant == 0 {
 		return c.attestBatch(a.forgeBatch(view), 0)
 	}
 	c.counts["proposal without valid attestations"]++
 	batch := c.chain.SignTransfers(view.GetHeight()-1, types.Transfer{Credit: 1, Amount: 1, Reference: forgedReference})
 	bundle := c.attestBatch(batch, 0)
-	if variant == 1 && bundle.IsLegacy() {
-		return batch.AsLegacyBundle()
-	}
 	if variant == 1 {
 		const unknownIdentity = 1000
-		return c.chain.SignBundle(view.Protocol, unknownIdentity, bundle.Batches)
+		return c.chain.SignBundle(unknownIdentity, bundle.Batches)
 	}
-	if bundle.IsLegacy() || len(bundle.Attestations) == 0 {
+	if len(bundle.Attestations) == 0 {
 		bundle.Bytes[len(bundle.Bytes)-40] ^= 1
 		return modelchain.Must(types.DecodeBundle(bundle.Bytes))
 	}
