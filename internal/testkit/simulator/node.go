@@ -172,6 +172,7 @@ func (n *node) newReplicaConfig() replica.Config {
 			c.checkAcknowledgement(n, height, certificate)
 		}
 	}
+	config.Hooks.OnOmission = func(firm string) { c.checkOmissionReport(n, firm) }
 	config.Hooks.OnSnapshot = func(types.Height) {
 		c.counts["state sync"]++
 		if c.resetPace(); !process.IsStopped() && c.config.isOnlyNamingChecked && c.adversary.realBlocks[n.view.Context.ParentHash] == nil {
