@@ -16,8 +16,9 @@ const (
 	MinEchoTimeout = MaxRelayDelay + 190*time.Millisecond
 	// MaxOvertime is how long a proposer that started late may continue after its block is due.
 	MaxOvertime = 200 * time.Millisecond
-	// OfferLead, plus two round trips, is the time in which a busy proposer pulls and verifies an offered bundle.
-	OfferLead = 500 * time.Millisecond
+	// OfferLead, plus two round trips, is the time in which an idle proposer pulls and verifies an offered bundle. A validator
+	// adds the time for which it was itself busy in the height, up to MaxBusyOfferLead.
+	OfferLead, MaxBusyOfferLead = 250 * time.Millisecond, 500 * time.Millisecond
 )
 
 // The size of the offers that expose a censor.

@@ -101,17 +101,22 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 		return
 	}
 	state.cutTimes[current] = max(dueAt, now)
-	m.postLockedAfter(max(dueAt-m.getOfferLead(m.proposers[0], 0)-offerCheckTime-now, 0), func() {
+	m.postLockedAfter(max(dueAt-m.getOfferLead(m.proposers[0], 0)-m.getBusyLead()-offerCheckTime-now, 0), func() {
 		if m.getPosition() == current {
 			m.startOfferPass()
 		}
 	})
 }
 
-// getOfferLead returns the time from an offer of byteCount until proposer can include it.
+// getOfferLead returns the time from an offer of byteCount until proposer can include it, if it is idle.
 func (m *Mempool) getOfferLead(proposer transport.PeerID, byteCount int) time.Duration {
 	roundTrip, _ := m.config.Network.GetRoundTrip(proposer)
 	return limits.OfferLead + 2*roundTrip + transport.GetSlowStartTime(byteCount, roundTrip)
+}
+
+// getBusyLead returns the further time that a proposer gets, because it was probably as busy as this node in the last committed height.
+func (m *Mempool) getBusyLead() time.Duration {
+	return min(m.meter.lastBusyTime, limits.MaxBusyOfferLead)
 }
 
 // candidate is an overdue bundle. item is nil if it is verified.
@@ -232,7 +237,7 @@ func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool
 	isOmitted := func(bundle *types.Bundle) bool {
 		return m.config.Ledger.CheckBundle(bundle) == nil && !m.config.Ledger.HasDeadline(bundle) && m.isOwed(bundle, getSignerCosts(), blockCost)
 	}
-	builder, cutTime := m.view.Validators.GetValidator(int(builderIndex)).NodeKey, min(m.audit.cutTimes[turns[0]], proposalTime)
+	builder, cutTime := m.view.Validators.GetValidator(int(builderIndex)).NodeKey, min(m.audit.cutTimes[turns[0]], proposalTime)-m.getBusyLead()
 	return slices.ContainsFunc(m.audit.offers, func(sent offer) bool {
 		return sent.proposer == builder && sent.dueTime <= cutTime && slices.ContainsFunc(sent.bundles, isOmitted)
 	})

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -54,7 +53,7 @@ func TestPaddingDoesNotExcuseAnOmission(t *testing.T) {
 func TestBlockOwesNoOfferThatItsProposerHadNoTimeFor(t *testing.T) {
 	cluster := newAuditingCluster(t, 0)
 	cluster.submitBundles(cluster.getNode(1), newBundles(1, 0, 0, 1, 1)...)
-	cluster.scheduler.RunFor(limits.OfferLead + 300*time.Millisecond)
+	cluster.scheduler.RunFor(800 * time.Millisecond)
 	if cluster.expectReports(0); cluster.getNode(1).statistics.OfferedBundles == 0 {
 		t.Error("the bundle was not offered")
 	}

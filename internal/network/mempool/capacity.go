@@ -40,9 +40,9 @@ func getCost(bundle *types.Bundle, parameters *types.Parameters) types.Work {
 type capacityMeter struct {
 	activeCount int
 	updateTime  time.Duration
-	// busyTime is that since the last commit.
-	busyTime            time.Duration
-	costSum, secondsSum float64
+	// busyTime is that since the last commit, and lastBusyTime that of the height before.
+	busyTime, lastBusyTime time.Duration
+	costSum, secondsSum    float64
 }
 
 // addActivity records that delta checks have started, or ended if it is negative.
@@ -55,6 +55,7 @@ func (c *capacityMeter) addActivity(now time.Duration, delta int) {
 
 func (c *capacityMeter) addBlock(now time.Duration, cost types.Work) {
 	c.addActivity(now, 0)
+	c.lastBusyTime = c.busyTime
 	c.costSum, c.secondsSum, c.busyTime = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+c.busyTime.Seconds(), 0
 }
 
