@@ -48,6 +48,10 @@ var scheduleMutants = []mutant{
 	{"catch-up waits for a withheld certificate", simulator, []patch{{"internal/node/replica/replica.go", "return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)", "return commit == nil || true"}}},
 	{"manifest of the parent is not served", consensusPackage, []patch{{candidatesFile, "return block.manifest", "return nil"}}},
 
+	{"an omission gets no complaint", simulator, []patch{{"internal/node/replica/reports.go", "r.machine.HandleOmission(header)", ""}}},
+	{"complaints end with their height", consensusPackage, []patch{{complaintsFile, "accused.height+complaintHeights <", "accused.height+1 <"}}},
+	{"check time has no bound", consensusPackage, []patch{{"internal/core/consensus/own_delays.go", "DecisionTimeout / 2", "DecisionTimeout * 1000"}}},
+	{"an unmarked block gets votes", consensusPackage, []patch{{acceptanceFile, "!s.view.IsProtocol4Due ||", "true ||"}}},
 	{"demoted validators keep their turns", schedulePackage, []patch{{"internal/core/schedule/view.go", " && !v.Demoted.Contains(index)", ""}}},
 	{"demoted power has no bound", schedulePackage, []patch{{demotionFile, " || 3*(passedOverPower+validator.Power) >= v.Validators.GetTotalPower()", ""}}},
 	{"penalties do not decay", schedulePackage, []patch{{demotionFile, "penaltyDecayHeights = 4096", "penaltyDecayHeights = 1 << 40"}}},
