@@ -8,7 +8,7 @@ import (
 // The first censor owes the offers of its own height. It backdates its block, so the second one's is due at once, and owes the same offers.
 func TestConsecutiveCensorsLoseTheirTurnsWithoutALostRound(t *testing.T) {
 	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
-		s.adversary.strategy.relay.isRelaying = true
+		s.adversary.strategy.relay.isRelaying, s.adversary.strategy.answerRate = true, 1
 		s.enterHeight(firstByzantineHeight - 1)
 		s.workload.submitAuditedBatches(50 * time.Millisecond)
 		s.adversary.strategy.proposalRate = 0
