@@ -191,7 +191,7 @@ type FirmWindow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirmId    uint32                 `protobuf:"varint,1,opt,name=firm_id,json=firmId,proto3" json:"firm_id,omitempty"`
 	LimitWork uint64                 `protobuf:"varint,2,opt,name=limit_work,json=limitWork,proto3" json:"limit_work,omitempty"`
-	// The work of all callers.
+	// The work of all callers. It includes the part of the window that this node leaves to the firm's other entry nodes.
 	AdmittedWork  uint64 `protobuf:"varint,3,opt,name=admitted_work,json=admittedWork,proto3" json:"admitted_work,omitempty"`
 	QueuedWork    uint64 `protobuf:"varint,4,opt,name=queued_work,json=queuedWork,proto3" json:"queued_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
