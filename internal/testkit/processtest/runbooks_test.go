@@ -20,6 +20,15 @@ func (c *consortium) getDataDirectory(name string) string {
 	return filepath.Join(c.GetHomeDirectory(name), "data")
 }
 
+// prepareRollback is backUpData for a faulty validator, which also deletes its signer mark so that it signs again.
+func (c *consortium) prepareRollback(name string) (rollBack func()) {
+	restore := c.backUpData(name)
+	return func() {
+		restore()
+		requireNoError(c.t, os.RemoveAll(filepath.Join(c.GetHomeDirectory(name), "mark")))
+	}
+}
+
 // backUpData copies the data directory of a stopped node, and returns the function that restores it.
 func (c *consortium) backUpData(name string) (restore func()) {
 	backup := filepath.Join(c.t.TempDir(), "data")
@@ -222,7 +231,7 @@ func TestRunbookRestartAfterAFork(t *testing.T) {
 	waitForHeights(t, c.Devnet, 2)
 	c.stopNodes(c.ListNames("")...)
 	// Half of the power rolls its disks back, and so signs a second branch for a validator that missed the first.
-	restoreSecond, restoreThird := c.backUpData("v002"), c.backUpData("v003")
+	restoreSecond, restoreThird := c.prepareRollback("v002"), c.prepareRollback("v003")
 	proofHeight := max(types.Height(commonHeight+25), c.startBranch("100.00", "v000", "v002", "v003"))
 	first := c.finishBranch(proofHeight)
 	restoreSecond()

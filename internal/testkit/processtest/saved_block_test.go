@@ -11,7 +11,7 @@ func TestCommandReportsAForkAgainstTheBlockOfAnEarlierRun(t *testing.T) {
 	c.settlePayment("5.00")
 	waitForHeights(t, c.Devnet, 2)
 	c.stopNodes(c.ListNames("")...)
-	restoreSecond, restoreThird := c.backUpData("v002"), c.backUpData("v003")
+	restoreSecond, restoreThird := c.prepareRollback("v002"), c.prepareRollback("v003")
 	payments := writeTemporaryFile(t, "payment.csv", paymentHeader+"101,201,100.00,USD,INV-1,\n")
 	c.startNodes("v000", "v002", "v003")
 	c.runOnline(0, "transfer submit %s", payments)
