@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} commits nothing and reaches no quorum. Run zuvaro status."
 
+      - alert: ZuvaroBatchesNotSettling
+        expr: max_over_time(zuvaro_batches_overdue[2m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Blocks are committed without the batches that {{ $labels.instance }} has admitted. Run zuvaro status."
+
       - alert: ZuvaroStalled
         expr: zuvaro_stalled == 1 and zuvaro_present_power_ratio > 2 / 3
         for: 1m

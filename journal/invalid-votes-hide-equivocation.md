@@ -16,7 +16,7 @@ above were then convicted after 6 and 2 heights (one run each).
 
 **Test.** `TestInvalidVotesOnBothSidesHideNoEquivocation`, `TestDebtOfAnEarlierFloodHidesNoEquivocation`, `TestFullConsensusInboxHidesNoEquivocation`.
 
-**What stays open** is `invalid-votes-hide-equivocation`. `TestKnownIssueInvalidVotesHideEquivocation` has 20,000 votes on each side, and a pair that an accomplice relays among
+**What remains** is an assumption. `TestEquivocationBeyondTheCheckBudgetCommitsOnceItIsSubmitted` has 20,000 votes on each side, and a pair that an accomplice relays among
 forged votes. Finding two valid signatures among N takes up to N checks, the sender chooses N, and batch verification cannot help where
 nearly all are invalid. So no budget keeps the 20 heights for every message that reaches a socket. Such a pair harms no block: a vote that
 counts in a certificate is verified with it, and the steps that consensus can reach have reserved slots.

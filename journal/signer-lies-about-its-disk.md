@@ -12,4 +12,4 @@ acknowledgement would need the confirms of all of the power, and one stopped val
 
 **What holds.** Within the fault budget, honest validators with more than a third of the power have the block on disk. Every later quorum includes one of them.
 
-**Test.** `TestAcknowledgedBlockIsDurableOnAQuorumWithAFaultySigner` asserts that third, and is the expected failure of `signer-lies-about-its-disk`.
+**Test.** `TestAcknowledgedBlockIsDurableOnOverAThirdWithAFaultySigner` asserts that third.

@@ -105,6 +105,8 @@ type Observation struct {
 	LacksValidatorKey bool
 	// LacksHistoryProof says that the node has refused a snapshot above its tip for lack of a proof.
 	LacksHistoryProof bool
+	// HasOverdueBundle says that many blocks have omitted a bundle that the node admitted.
+	HasOverdueBundle bool
 	// IsIndexClosed says that the index has failed, and has not been opened again.
 	IsIndexClosed bool
 	// IsIndexIncomplete says that the index is closed or lacks heights. That also sets State.LacksHistory.
@@ -309,6 +311,8 @@ func (r *Report) addAlarms(o *Observation) {
 		text     string
 	}{
 		{o.HasSeenFork, "This node holds proof of a fork."},
+		{o.HasOverdueBundle, "Blocks are committed without the batches that this node has admitted. Check its uplink and its firm's load; " +
+			"if other firms' nodes say the same, check the validators' load."},
 		{o.IsNamed, "Committed evidence names this validator."},
 		{isMember && o.isRefused(), "This validator may have been removed or convicted: over a third of the power refuses its node key. " +
 			"Run zuvaro evidence list through another node."},

@@ -11,6 +11,9 @@ import (
 // clockSampleCount blocks give the median behind zuvaro_clock_offset_seconds.
 const clockSampleCount = 31
 
+// A bundle is overdue once overdueHeightCount blocks have omitted it. Admission keeps the wait near two blocks at any load.
+const overdueHeightCount = 20
+
 // commitTracker remembers what the health checks need from recent commits.
 type commitTracker struct {
 	backfill backfillTracker
@@ -18,6 +21,8 @@ type commitTracker struct {
 	mutex sync.Mutex
 	// lastCommitTime is zero until this process commits a block.
 	lastCommitTime time.Time
+	// commitTimes holds the times of the last overdueHeightCount commits.
+	commitTimes []time.Time
 	// delays holds the own clock minus the block's time, at each recent commit.
 	delays []time.Duration
 	// intervals holds the block's time minus its parent's, at the same commits.
@@ -30,6 +35,7 @@ func (t *commitTracker) observeCommit(result *chain.Result) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastCommitTime = time.Now()
+	t.commitTimes = append(t.commitTimes[max(0, len(t.commitTimes)+1-overdueHeightCount):], t.lastCommitTime)
 	t.delays = append(t.delays[max(0, len(t.delays)+1-clockSampleCount):], time.Since(result.NextView.Context.ParentTime.ToTime()))
 	if parent := result.View.Context; parent.Height > 1 { // The genesis time can be long before the first block.
 		interval := result.NextView.Context.ParentTime.ToTime().Sub(parent.ParentTime.ToTime())
@@ -38,6 +44,13 @@ func (t *commitTracker) observeCommit(result *chain.Result) {
 	if participation, validators := result.Block.Participation, result.View.Validators; participation != nil {
 		t.participation = float64(validators.SumPower(participation.Signers)) / float64(validators.GetTotalPower())
 	}
+}
+
+// isOverdue reports whether a bundle of bundleAge is overdue. It counts commits, so a stall makes none overdue.
+func (t *commitTracker) isOverdue(bundleAge time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.commitTimes) == overdueHeightCount && bundleAge > max(minStallTime, time.Since(t.commitTimes[0]))
 }
 
 // getClockOffset estimates the offset from the proposers' clocks. It includes the time that a commit takes.

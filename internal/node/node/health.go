@@ -86,6 +86,17 @@ func (n *node) checkServing() error {
 	return err
 }
 
+// checkBundles fails if the chain commits without the bundles that this node has admitted.
+func (n *node) checkBundles() error {
+	if age := n.replica.Mempool.GetOldestBundleAge(); n.commits.isOverdue(age) {
+		return fmt.Errorf("not settling: %d or more blocks have omitted a batch that was admitted %v ago", overdueHeightCount, age.Round(time.Second))
+	}
+	return nil
+}
+
+// checkMaintenance is what /readyz adds to /servingz. A load balancer must not act on it, because it can fail on every node at once.
+func (n *node) checkMaintenance() error { return errors.Join(n.checkBundles(), n.checkHistory()) }
+
 // checkLiveness fails only if a restart could help: the node has halted, or an event loop is stuck.
 func (n *node) checkLiveness() error {
 	replies := make(chan struct{}, len(n.loops))
@@ -182,6 +193,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		}
 	}
 	observation.HasUnmarkedLock = status.HasUnmarkedLock
+	observation.HasOverdueBundle = n.checkBundles() != nil
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.IsIndexIncomplete = n.checkIndex() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
@@ -215,11 +227,11 @@ func (n *node) getPresentPowerRatio() float64 {
 	return float64(report.VotingPower) / float64(report.TotalPower)
 }
 
-func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkServing, checkHistory func() error, buildReport func() *health.Report) {
+func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkServing, checkMaintenance func() error, buildReport func() *health.Report) {
 	mux.Handle("GET /livez", newHealthHandler(checkLiveness))
 	mux.Handle("GET /servingz", newHealthHandler(checkServing))
 	// Tools for rolling maintenance wait for /readyz before they go on to the next node.
-	mux.Handle("GET /readyz", newHealthHandler(func() error { return errors.Join(checkServing(), checkHistory()) }))
+	mux.Handle("GET /readyz", newHealthHandler(func() error { return errors.Join(checkServing(), checkMaintenance()) }))
 	mux.HandleFunc("GET /statusz", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(buildReport()) // Fails only if the client has gone.

@@ -107,6 +107,9 @@ func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
 
 // registerHealthGauges adds the metrics behind the shipped alert rules.
 func (n *node) registerHealthGauges(addGauge func(name, help string, getValue func() float64)) {
+	addGauge("zuvaro_oldest_bundle_age_seconds", "Time for which the oldest bundle that this node admitted has waited for its commit.",
+		func() float64 { return n.replica.Mempool.GetOldestBundleAge().Seconds() })
+	addGauge("zuvaro_batches_overdue", "1 if many blocks have omitted a batch that this node admitted.", func() float64 { return convertFlag(n.checkBundles() != nil) })
 	addGauge("zuvaro_stalled", "1 if this node has committed no block for several block intervals.", func() float64 { return convertFlag(n.isStalled()) })
 	addGauge("zuvaro_present_power_ratio", "Share of the power that confirmed the last block or, in a stall, that answers and can vote.", n.getPresentPowerRatio)
 	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
