@@ -73,3 +73,23 @@ client to resend takes half, the next a quarter, and 34 of 48 clients of one fir
 
 Status calls shared the payment lane, and so did reruns, which look like payments until their lookup ends. Status calls now have a lane, and a
 call whose rows all turn out to be old moves to the read lane, which is charged its time. While commits are late, those lanes work a fifth of the time.
+
+## Results, and what is still missed
+
+16 validators on 4 cores, one run each. "Raw" callers, as in all process runs above, ignore the window, never resend, and use their firms' own validators.
+Their rows name no real credit account and were not checked against a model, so their goodput is not comparable with the SDK's. The SDK runs use one client for all firms, and passed the model check.
+
+| Callers | Rows a signature | Offered a second | Goodput | Quiet p99, s |
+|---|---|---|---|---|
+| Raw, 0.4.0 | 1; 50 | 15,000; 150,000 | 780; 33,600 | 18.7; 8.9 |
+| Raw | 1; 50 | 28,000; 300,000 | 15,189; 87,565 | 1.92; 2.43 |
+| SDK, twice the capacity of a 12 s run | 1; 50 | 16,000; 64,000 | 7,668 (96% of that capacity); 28,600 (89%) and 27,134 (85%) | Not measured |
+| Raw, without and with a flood of reads ¹ | 1 | 28,000 | 7,433; 6,129 | 1.94; 2.27 |
+| SDK, one firm sends 97% ¹ | 1 | 40,000 | **1,719** | **10.4** |
+| SDK, one firm sends 90% ¹ | 50 | 56,000 | **10,178** | **6.0** |
+
+¹ Other work gave the machine a load average of 70 to 95, which halved the raw goodput.
+
+The last two rows miss the targets by more than that explains, and the cause is not established. In the first, heights took 1.03 s and the validators' cores were full,
+so the time went into work that did not commit. A client for several firms spreads each firm over many foreign nodes, which costs attestations,
+small bundles and copies, and the cold window admits about 10 s of work. Those are the first suspects. In runs that probed it, the p99 after the load was 1.0 s.
