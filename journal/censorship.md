@@ -29,6 +29,9 @@ Real processes, 16 validators and the load on 5 Xeon cores, 120 s, one run each.
 | `mixed-attacks` | 1.70 | 2.27 |
 | `resource-exhaustion --rate 15000 --seed 2`: the faulty firms add 75,000 rows a second | 3.07 | 5.30 |
 
+One run of `mixed-attacks --rate 25000 --seed 3` had a p99 of 305 s and lost 87 rounds. Its answers were right, and no honest firm was passed over. A test suite used the same cores
+meanwhile (a load average of 72 on 32 cores), so the honest load probably exceeded what was left. It was not repeated on idle cores.
+
 ## Choices
 
 - **When to offer.** The first plan judged only offers from a whole height earlier. A bundle survives that long only if two censors follow each other, so a lone censor would never be reported.
