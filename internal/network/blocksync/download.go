@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -166,6 +167,10 @@ func (s *Syncer) fetchVerified(source *peer, key objectKey, maxBytes int64, veri
 		finish := func() {
 			if err != nil {
 				s.recordFailure(source, fmt.Errorf("object of kind %d, index %d: %w", key.kind, key.index, err))
+			}
+			// The source's tip can have verified under this node's set although its branch has another, if their common members signed it.
+			if errors.Is(err, errInvalidCertificate) {
+				s.suspectFork(source, source.claimedTip)
 			}
 			done(err == nil)
 		}

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -85,6 +86,8 @@ func (s *Syncer) verifyCertificate(certificate types.SignedStatement, validators
 	return certificate.VerifyQuorum(s.config.Scheme, s.chainID, validators)
 }
 
+var errInvalidCertificate = errors.New("a certificate does not hold under this node's validator set")
+
 // verifyCommitProof checks the commit certificate of height, and the other certificates if present.
 // The next context is authenticated only if there is a confirm or a successor; the results never are.
 func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) error {
@@ -117,7 +120,7 @@ func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) erro
 			}
 		}
 		if err := s.verifyCertificate(certificate, validators); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errInvalidCertificate, err)
 		}
 	}
 	return nil
