@@ -91,13 +91,6 @@ func (j *job) signAndDeliver(entries []*entry) {
 			return
 		}
 	}
-	entries = slices.DeleteFunc(entries, func(e *entry) bool {
-		isUnsupported := checked.hash.IsZero() && !e.isCosigned() && slices.ContainsFunc(e.rows, func(r row) bool { return !r.transfer.Options.IsZero() })
-		if isUnsupported {
-			j.failEntries(StatusUnknown, fmt.Errorf("a row with options needs protocol 4, and block %d is of an earlier one", checked.height), e)
-		}
-		return isUnsupported
-	})
 	batches := packBatches(entries, j.options.MaxBatch, min(j.pool.getBodyLimit(), types.MaxBatchBytes))
 	// One flag says for all batches of a request whether the node may skip its own reference check.
 	j.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checked)

@@ -235,7 +235,7 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	data, hasOwnSignature := draft.body.Encode(), false
 	for index, signer := range draft.body.Signers {
 		signature := draft.signatures[index]
-		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer && !draft.body.HasCheckedHash() {
+		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer {
 			signature, hasOwnSignature = f.PrivateKey.SignRandomized(draft.getSigningBytes()), true
 		}
 		data = append(data, signature[:]...)

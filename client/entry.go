@@ -83,7 +83,7 @@ type jointBatch struct {
 	keys []*crypto.Ed25519PrivateKey
 	// signed replaces keys in a batch that other processes co-signed.
 	signed *types.Batch
-	// hasOwnSignature says that signed has version 1, and other salts than every other submission. Otherwise only the entry node can tell them apart.
+	// hasOwnSignature says that signed has other salts than every other submission. Otherwise only the entry node can tell them apart.
 	hasOwnSignature bool
 }
 
@@ -91,6 +91,9 @@ func (c *Client) newRow(transfer *Transfer) (row, error) {
 	firm := c.firms[transfer.Firm]
 	if firm == nil {
 		return row{}, fmt.Errorf("the client has no key for firm %q", transfer.Firm)
+	}
+	if !transfer.Transfer.Options.IsZero() { // A node would refuse its whole batch.
+		return row{}, fmt.Errorf("the row with reference %q has Options, which the ledger does not execute", transfer.Transfer.Reference)
 	}
 	return row{firm: firm, transfer: transfer.Transfer, isReferenceOriginal: transfer.IsReferenceOriginal}, transfer.Transfer.Validate()
 }

@@ -22,8 +22,9 @@ In protocol 3 each batch has its own attestation, which doubles the signature ch
 The body has the checked block's hash and a nonce, 48 bytes. The state keeps the last `reference_window` block hashes, 3.8 kB by default. Reading them from the log instead fails
 on a node that came by snapshot. For the same reason the checked height is at least the stop: the state of that height has no earlier hashes.
 
-A zero hash selects version 1, so a body has one encoding and no version field that could disagree with it. Row salts come from the id and the nonce, and not from the signatures as in version 1.
-A signer that cannot randomize its signatures, such as a hardware module, can then still tell its own execution from another's.
+A zero hash selects version 1, so a body has one encoding and no version field that could disagree with it. 
+**A wrong guess.** Row salts first came from the id and the nonce, so that a signer that cannot randomize its signatures could tell its own execution from another's. But all submitters of a draft
+share both, and a recorded overload run marked two drafts' only submissions as repeats. The signatures depend on the nonce anyway, so both versions now derive the salts from them.
 
 ## Work
 

@@ -2,7 +2,6 @@ package types
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 )
@@ -11,11 +10,8 @@ import (
 // nonce or randomized signatures can therefore tell from a receipt whether its own batch executed, or another with the same rows.
 type RowSaltSeed Hash
 
-// GetRowSaltSeed returns the hash of the id and the nonce or, in version 1, of the signatures.
+// GetRowSaltSeed returns the hash of the signatures, which depend on the nonce.
 func (b *Batch) GetRowSaltSeed() RowSaltSeed {
-	if b.HasCheckedHash() {
-		return RowSaltSeed(crypto.HashTagged("zuvaro/row-salts/v2", slices.Concat(b.ID[:], b.Nonce[:])))
-	}
 	return RowSaltSeed(crypto.HashTagged("zuvaro/row-salts/v1", b.GetSignatureBytes()))
 }
 

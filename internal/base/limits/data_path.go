@@ -18,7 +18,9 @@ const (
 	MaxOvertime = 200 * time.Millisecond
 	// OfferLead, plus two round trips, is the time in which an idle proposer pulls and verifies an offered bundle. A validator
 	// adds the time for which it was itself busy in the height, up to MaxBusyOfferLead.
-	OfferLead, MaxBusyOfferLead = 250 * time.Millisecond, 500 * time.Millisecond
+	OfferLead = 250 * time.Millisecond
+	// MaxBusyOfferLead bounds what a busy voter adds to OfferLead.
+	MaxBusyOfferLead = 500 * time.Millisecond
 )
 
 // The size of the offers that expose a censor.
