@@ -41,6 +41,27 @@ meanwhile (a load average of 72 on 32 cores), so the honest load probably exceed
   A faulty entry node that shows bundles only to voters, or fills its share at the proposer, therefore gains nothing.
 - **Padding.** Only bundles in which a batch executed count toward a firm's share, and a firm with nothing in the block is owed one bundle however full it is.
 
+## The time that a proposer gets for an offer
+
+The global network missed a p99 of 3 s, so each change was measured there. p99 in seconds for seeds 1 to 5 of
+`simulate-load --network global --validators 40 --rate 2000 --duration 120s --fault censor`:
+
+| Design | p99 | Slowest | Reports against honest firms under overload |
+|---|---|---|---|
+| Refusal by vote (0.4.0) | 1.32, 1.32, 1.37, 1.34, 1.37 | 1.75 | |
+| No rule | 4.75, 3.25, 4.12, 3.19, 4.22 | 5.30 | |
+| Only the early cut | 3.92, 2.78, 3.46, 2.73, 3.78 | 4.80 | |
+| Only the complaint, lead of 500 ms | 4.21, 3.18, 3.12, 3.23, 3.57 | 5.27 | |
+| Both, lead of 500 ms | 3.48, 2.74, 2.37, 2.49, 3.08 | 4.48 | 17 |
+| Both, lead of 250 ms | 2.26, 2.16, 2.19, 2.17, 2.64 | 3.58 | 91 |
+| **Both, 250 ms plus the voter's own check time** | **3.48**, 2.18, 2.50, 2.21, 2.41 | 4.54 | 0 |
+
+The last column sums five runs of 16 validators on four simulated cores at over three times their capacity: local, global, with a slow machine, with slow uplinks, and without admission.
+With a fixed 250 ms, up to 15 of the 16 reported one honest block. So the last design was chosen, although one global seed still misses 3 s. Locally it has 1.90 to 1.98 s.
+
+Wrong guess: saving the pace's tokens for the early cut after two censors. It changed one seed's p99, by 0.07 s.
+
 ## Limits
 
 A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only actions with a deadline, which honest proposers may defer.
+An offer counts for two heights, so with a block interval below about 200 ms it probably binds nobody. That was not measured.

@@ -1,5 +1,7 @@
 # A firm could switch off inclusion and demotion for 4 heights
 
+This describes 0.4.0. [Votes no longer depend on the pool](censorship.md), and docs/guarantees.md has what remains as assumptions.
+
 **Found by** a model's review of the [overload rule](overload.md).
 
 **Cause.** One block counted as overload if it was large and its decision was slow. A faulty proposer supplies the size, and delays its parts or the certificates.

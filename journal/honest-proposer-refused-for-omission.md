@@ -1,5 +1,7 @@
 # An honest proposer's block was refused for an omission
 
+This describes 0.4.0. [Votes no longer depend on the pool](censorship.md), and docs/guarantees.md has what remains as assumptions.
+
 **Found by** the simulator: seed 168412, the only failure among the first 200,000 on commit `1e61232`.
 
 **Symptom.** On timely links, three of five honest validators refused an honest block. With the faulty validators, their complaints could demote its firm.

@@ -1,5 +1,7 @@
 # Saturation demoted honest firms
 
+This describes 0.4.0. [Votes no longer depend on the pool](censorship.md), and docs/guarantees.md has what remains as assumptions.
+
 **Found by** `scenario resource-exhaustion` with 200 validators on one machine.
 
 **Cause.** A validator complained about a late or incomplete block even if it was as short of processor time as the proposer. With 24 validators on two shared cores, 60,000 transfers

@@ -1,5 +1,7 @@
 # A block that splits the voters demotes nobody
 
+This describes 0.4.0. [Votes no longer depend on the pool](censorship.md), and docs/guarantees.md has what remains as assumptions.
+
 **Found by** `scenario withholding`. **Open.**
 
 **Symptom.** A faulty proposer omits a batch that a minority holds, and its accomplices abstain. The round is lost, and no quorum complains.

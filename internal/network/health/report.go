@@ -56,7 +56,7 @@ type Report struct {
 	MissingFirms   []MissingFirm `json:"missing_firms"`
 	// PassedOverFirms is a decision of the proposer schedule, and no accusation.
 	PassedOverFirms []schedule.PassedOverFirm `json:"passed_over_firms,omitempty"`
-	// OmissionCounts holds, by firm, the proposals that the node has refused since its start because they omitted transfers.
+	// OmissionCounts holds, by firm, the blocks that have omitted owed transfers since the node's start.
 	OmissionCounts map[string]int `json:"omission_counts,omitempty"`
 	// MissingCauses holds, by name, the cause for each validator that is not in VotingPower.
 	MissingCauses map[string]string `json:"-"`

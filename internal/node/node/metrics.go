@@ -37,7 +37,7 @@ func newMetrics() *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.005, 1.5, 18),
 		}, []string{"stage"}),
 		omissions: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "zuvaro_omitting_proposals_total", Help: "Proposals that this node refused because they omitted overdue transfers, by the proposer's firm.",
+			Name: "zuvaro_omitting_proposals_total", Help: "Committed blocks that omitted transfers which they owed, by the proposer's firm.",
 		}, []string{"firm"}),
 		blocks:          newCounter("zuvaro_blocks_total", "Blocks committed since the start."),
 		blockBytes:      newCounter("zuvaro_block_bytes_total", "Bytes of the slices of committed blocks."),

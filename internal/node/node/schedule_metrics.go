@@ -36,7 +36,7 @@ func (getView scheduleCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// omissionCounts holds, by firm, the proposals that this node has refused for omitted transfers.
+// omissionCounts holds, by firm, the committed blocks that omitted owed transfers.
 type omissionCounts struct {
 	mutex  sync.Mutex
 	counts map[string]int

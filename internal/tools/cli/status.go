@@ -120,7 +120,7 @@ func writeOmissions(table io.Writer, counts map[string]int) {
 		firms[index] = fmt.Sprintf("%s (%d)", firm, counts[firm])
 	}
 	if len(firms) > 0 {
-		fmt.Fprintf(table, "Omitted\tblocks that omitted an overdue bundle, since the node's start: %s\n", strings.Join(firms, ", "))
+		fmt.Fprintf(table, "Omitted\tblocks that omitted owed transfers, since the node's start: %s\n", strings.Join(firms, ", "))
 	}
 }
 
