@@ -5,6 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 readonly RELEASE_COMMIT=026b7b8 MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
+[[ $(git rev-parse --is-shallow-repository 2>/dev/null) != true ]] || git fetch --quiet --unshallow || true
 if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
   echo "The upgrade from 0.4.0 was NOT tested, because the git history lacks that release's commit $RELEASE_COMMIT." \
     "Use a full clone, or run: git fetch --unshallow" >&2

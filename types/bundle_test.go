@@ -106,3 +106,12 @@ func TestLargestActionFitsABundleWithEveryAttestation(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The submitters of one draft share its nonce, and tell their executions apart by their own signatures.
+func TestSaltsOfAVersion2BatchDependOnItsSignatures(t *testing.T) {
+	fixture, bundle := newSampleBundle()
+	batch := bundle.Batches[1]
+	if chaintest.Must(batch.SignRandomized(fixture.ChainID, chaintest.GetKey(0))).GetRowSaltSeed() == batch.GetRowSaltSeed() {
+		t.Error("two signatures of one body give the same salts")
+	}
+}

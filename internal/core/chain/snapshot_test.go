@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -66,7 +67,10 @@ func FuzzReadSnapshot(f *testing.F) {
 }
 
 func FuzzDecodeResults(f *testing.F) {
-	_, _, result := newPopulatedChain()
+	// Only the outcomes of an action depend on the salt key.
+	c := newConsortium(f)
+	result := chaintest.CommitBatches(c.state, c.signAction(getSigner(0), &action.Mint{Movement: moveUSD(0, 1)}),
+		c.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b")))
 	f.Add(result.Results.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := ledger.DecodeResults(result.Block, data); err == nil {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -10,12 +11,25 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// attestInProtocol3 returns the batch of bundle with attestations of its own, by the same validators.
+func (c *cluster) attestInProtocol3(bundle *types.Bundle) *types.Batch {
+	batch, attestations := bundle.Batches[0], slices.Clone(bundle.Attestations)
+	if len(attestations) == 0 {
+		attestations = []types.Attestation{{Firm: bundle.GetFirm(), NodeKey: bundle.EntryNode}}
+	}
+	for index, attestation := range attestations {
+		nodeKey := modelchain.GetNodeKey(c.findNode(attestation.NodeKey).identity)
+		attestations[index].Signature = nodeKey.Sign(attestation.GetSignatureCheck(c.chain.ID, batch.ID).Message)
+	}
+	return modelchain.Must(batch.WithAttestations(attestations...))
+}
+
 // storeStoppedChain gives the nodes the blocks that release 0.4.0 would have committed up to the stop of protocol 4. Some lack the last ones.
 func (c *cluster) storeStoppedChain(stopHeight types.Height) {
 	state, keys := c.chain.NewState(), keySet(1<<len(c.config.powers)-1).getKeys()
 	enactment := c.newEnactment(action.Changes{&action.ScheduleStop{Height: stopHeight, Upgrade: "protocol-4"}}, nil, 0)
 	var blocks []servedBlock
-	for body := []*types.Slice{types.NewBundleSlice([]*types.Bundle{enactment})}; state.GetView().GetHeight() < stopHeight; body = nil {
+	for body := []*types.Slice{types.NewSlice([]*types.Batch{c.attestInProtocol3(enactment)})}; state.GetView().GetHeight() < stopHeight; body = nil {
 		view := state.GetView()
 		block := types.NewBlock(view.Context, view.Context.ParentTime+1, uint16(view.GetProposer(0)), body, nil, nil)
 		result := modelchain.Must(state.ExecuteBlock(block))
@@ -25,6 +39,9 @@ func (c *cluster) storeStoppedChain(stopHeight types.Height) {
 		c.checkView(c.nodes[0], view)
 		c.resetPace()
 	}
+	// The view of the stop records the commit of the last stored block, which is no part of this run's pace.
+	c.checkView(c.nodes[0], state.GetView())
+	c.resetPace()
 	for _, holder := range c.nodes {
 		log, blockCount := modelchain.Must(store.Open(holder.disk, dataDirectory, holder.getStoreOptions())), len(blocks)
 		if holder != c.getHonestNodes()[0] && c.drawChance(0.25) {
