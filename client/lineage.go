@@ -17,7 +17,7 @@ import (
 const (
 	// maxLineageBlocks bounds the blocks that a lineage remembers.
 	maxLineageBlocks = 64
-	// firstLinkTimeout bounds how long a node without history proofs delays a read.
+	// firstLinkTimeout bounds how long a node without history proofs delays a read, unless Options.HedgeDelay is longer.
 	firstLinkTimeout = time.Second
 )
 
@@ -89,7 +89,7 @@ func (t *chainTracker) linkFirstBlock(ctx context.Context, n *node, block *prove
 	if len(t.saved.loaded) == 0 || !block.isOfProtocol4() || block.GetHeight() < t.saved.getHeight() || t.lineage.findBlock(noHeightLimit) != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(firstLinkTimeout, t.saved.maxWait/2))
+	ctx, cancel := context.WithTimeout(ctx, t.saved.linkTimeout)
 	defer cancel()
 	err := t.extendLineage(ctx, block, func(blocks []*provenBlock) error { return t.verifyBranch(ctx, n, blocks) })
 	if fork, isFork := errors.AsType[*ForkError](err); isFork {

@@ -25,7 +25,7 @@ func (f *savedBlockFixture) disguiseBranch() nodeFaults {
 // requireDisguisedFork runs a client that reads, and one that pays.
 func (f *savedBlockFixture) requireDisguisedFork() {
 	f.t.Helper()
-	_, readErr := f.openClient(f.config, client.Options{}).GetCommitProof(f.t.Context(), 0)
+	_, readErr := f.openClient(f.config, client.Options{HedgeDelay: 10 * time.Second}).GetCommitProof(f.t.Context(), 0)
 	for _, err := range []error{readErr, f.settle(f.openClient(f.config, client.Options{}), newRow(0, "INV-1", 1))[0].Err} {
 		if fork, isFork := errors.AsType[*client.ForkError](err); !isFork || fork.Verdict.Height != disguisedHeight || f.getSubmissionCount() > 0 {
 			f.t.Errorf("got error %v and %d submissions, expected a fork at height %d and none", err, f.getSubmissionCount(), disguisedHeight)

@@ -53,6 +53,8 @@ type savedBlocks struct {
 	pathPrefix string
 	// maxWait bounds the wait for the commit of a saved block, so that it leaves a call time for its own requests.
 	maxWait time.Duration
+	// linkTimeout bounds linkFirstBlock.
+	linkTimeout time.Duration
 	// loaded is in descending order of height, and constant.
 	loaded []*savedBlock
 	// commitRequests maps each commitRequestKey to a *commitRequest.
@@ -94,6 +96,7 @@ type commitRequest struct {
 // loadSavedBlocks reads the block files in directory, and deletes those that are damaged.
 func loadSavedBlocks(lifetime context.Context, directory string, chainID types.Hash, options Options) *savedBlocks {
 	saved := &savedBlocks{lifetime: lifetime, maxWait: options.Timeout / 2, logger: options.Logger}
+	saved.linkTimeout = min(max(firstLinkTimeout, options.HedgeDelay), saved.maxWait/2)
 	if directory == "" {
 		return saved
 	}

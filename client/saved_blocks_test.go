@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
@@ -42,7 +43,7 @@ func (f *savedBlockFixture) newEqualSetBranch(commonHeight, height types.Height)
 // readCommit is one run of a client whose nodes serve branch, or the chain if that is nil.
 func (f *savedBlockFixture) readCommit(branch *proofchain.Chain, height types.Height) error {
 	f.setFaults(nodeFaults{branch: branch})
-	c := f.openClient(f.config, client.Options{})
+	c := f.openClient(f.config, client.Options{HedgeDelay: 10 * time.Second})
 	_, err := c.GetCommitProof(f.t.Context(), height)
 	return errors.Join(err, c.Close())
 }
