@@ -42,3 +42,8 @@ The guess that the map explained the added memory was wrong: only the time fell.
 
 A declaration is believed. With `no_final_line_end`, a cut last reference is paid. With the literal marker `#`, so is `#INV-1` after `INV-1`.
 A marker in a later column, or a word such as `PAID` before a reference, is a changed reference, and so a new payment.
+`'INV-1` keeps its meaning as a spreadsheet's text marker: it is a lookalike of `INV-1`, so the two never both pay.
+
+Two exemptions of the first version were wrong, and an independent test found both. `REM` was a marker only before a space, to spare
+`REM-1`, so `REM:INV-1` paid again; now any character that ends the word belongs to the marker, and `REM-` can be declared literal.
+A space after the comma was taken as proof of two cells, so `4, 75` paid 4.00; now only quotes around the amount prove that.

@@ -76,6 +76,12 @@ func TestAmountThatAnUnquotedCommaMayHaveSplitIsRefused(t *testing.T) {
 		{amountLastHeader + "memo\n1,2,USD,a,1.50,rent\n1,2,USD,b,4,750\n", 3, cause},
 		{amountLastHeader + "group\n1,2,USD,a,4,1\n1,2,USD,b,4.50,1\n\n", 2, cause},
 		{amountLastHeader + "memo\n1,2,USD,a,4,50\n", 2, cause},
+		{amountLastHeader + "memo\n1,2,USD,a,4, 75\n", 2, cause},
+		{amountLastHeader + "memo\n1,2,USD,a,4 ,  75\n", 2, cause},
+		{amountLastHeader + "memo\n1, 2, USD, a, 4, 750.00\n", 2, cause},
+		{amountLastHeader + "memo\n1,2,USD,\"a\",4,\u00a075\n", 2, cause},
+		{"memo," + amountLastHeader + "group\n\"two\nlines\",1,2,USD,a,4,  75\n", 2, cause},
+		{"memo," + amountLastHeader + "group\n" + strings.Repeat("m", 600) + ",1,2,USD,a,4,  75\n", 2, cause},
 		{amountLastHeader + "memo\n1,2,USD,a,1.234,50\n", 2, cause},
 		{amountLastHeader + "memo,note\n1,2,INR,a,0.50\n1,2,INR,b,1,00,000\n", 3, cause},
 		{amountLastHeader + "\n1,2,USD,a,4,750.00\n", 2, cause},
@@ -86,9 +92,9 @@ func TestAmountThatAnUnquotedCommaMayHaveSplitIsRefused(t *testing.T) {
 	_, err = ReadValidators(strings.NewReader("validator,firm,power,note\nv0,a,1,000\n"), Options{})
 	expectRefusal(t, err, 2, cause)
 	expectTotals(t, map[string]types.Amount{
-		amountLastHeader + "group\n1,2,USD,a,4.00,750\n1,2,USD,b,\"4\",750\n1,2,USD,c,4, 750\n\n": 1200,
-		"debit_account,credit_account,asset,amount,reference,memo\n1,2,USD,4,750,\n":              400,
-		"debit_account,amount,credit_account,asset,reference\n1,4,750,USD,a\n":                    400,
+		amountLastHeader + "group\n1,2,USD,a,4.00,750\n1,2,USD,b,\"4\",750\n1,2,USD,c, \"4\", 750\n\n": 1200,
+		"debit_account,credit_account,asset,amount,reference,memo\n1,2,USD,4,750,\n":                   400,
+		"debit_account,amount,credit_account,asset,reference\n1,4,750,USD,a\n":                         400,
 	})
 }
 

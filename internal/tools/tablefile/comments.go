@@ -20,17 +20,19 @@ func isAlphanumeric(character rune) bool {
 
 func isUnprintable(character rune) bool { return !unicode.IsPrint(character) }
 
-// findMarker returns the start of text that could be a comment prefix: all that precedes the first letter or digit, or REM.
+// findMarker returns the start of text that could be a comment prefix: all that precedes the first letter or digit,
+// and then the word REM with the character that ends it.
 func findMarker(text string) string {
-	if len(text) >= 3 && strings.EqualFold(text[:3], "REM") {
-		if next, size := utf8.DecodeRuneInString(text[3:]); size == 0 || unicode.IsSpace(next) {
-			return text[:3+size]
+	end := strings.IndexFunc(text, isAlphanumeric)
+	if end < 0 {
+		return text
+	}
+	if wordEnd := end + len("REM"); wordEnd <= len(text) && strings.EqualFold(text[end:wordEnd], "REM") {
+		if next, size := utf8.DecodeRuneInString(text[wordEnd:]); !isAlphanumeric(next) {
+			return text[:wordEnd+size]
 		}
 	}
-	if end := strings.IndexFunc(text, isAlphanumeric); end >= 0 {
-		return text[:end]
-	}
-	return text
+	return text[:end]
 }
 
 // hasCommentPrefix reports whether text starts with a declared prefix. One that ends in a letter or digit must be a

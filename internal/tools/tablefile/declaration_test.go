@@ -82,7 +82,8 @@ func TestContradictoryLayoutIsRefused(t *testing.T) {
 }
 
 func TestCommentedRowIsNeverPaid(t *testing.T) {
-	for _, marker := range []string{"#", "# ", " #", "##", "//", "-- ", "REM ", "rem\t", ";", "%", "!", "* ", "/*", "<!--", "::", "＃", "'#"} {
+	for _, marker := range []string{"#", "# ", " #", "##", "//", "-- ", "REM ", "rem\t", ";", "%", "!", "* ", "/*", "<!--", "::", "＃", "'#",
+		"REM:", "Rem-", "REM.", "REM: ", "REM#", "@REM ", "'REM ", "REM\u00a0"} {
 		for _, format := range []string{
 			referenceFirstHeader + "%sINV-1,1,2,5,USD\nb,1,2,3,USD\n",
 			referenceFirstHeader + "%s\"INV-1\",1,2,5,USD\nb,1,2,3,USD\n",
@@ -99,7 +100,7 @@ func TestCommentedRowIsNeverPaid(t *testing.T) {
 }
 
 func TestCommentPrefixSkipsNoData(t *testing.T) {
-	layout := client.FileLayout{CommentPrefixes: []string{"REM", "#"}}
+	layout := client.FileLayout{CommentPrefixes: []string{"REM", "#"}, LiteralMarkers: []string{"REM-"}}
 	expectRows(t, "#a,1,2,5,USD\n"+referenceFirstHeader+"REM 5\" pipe\nREMIT-1,1,2,5,USD\nREM-2,1,2,5,USD\n# end", layout, "4:REMIT-1:500: 5:REM-2:500:")
 	_, err := readTransfers(referenceFirstHeader+"#REF!,1,2,5,USD\nb,1,2,5,USD\n", Options{Declared: layout})
 	expectRefusal(t, err, 2, "error value")

@@ -134,6 +134,8 @@ type tableReader struct {
 	// lines is the buffer of csv, which adopts a bufio.Reader and reads whole lines. So lines can be skipped between records.
 	lines *bufio.Reader
 	csv   *csv.Reader
+	// lineStart is a copy of up to linePreviewSize bytes of the first line of the last record.
+	lineStart []byte
 	// skippedLineCount is the number of lines that csv has not seen.
 	skippedLineCount int
 	// emptyLineCount is the number of empty rows, each with a line end, since the last record.
@@ -261,6 +263,7 @@ func (t *tableReader) readNextRow() (found bool) {
 func (t *tableReader) readRecord() (record, bool) {
 	for !t.isAtEnd {
 		lineStart, err := t.skipLines()
+		t.lineStart = append(t.lineStart[:0], lineStart...)
 		marker := ""
 		if first, _ := utf8.DecodeRune(lineStart); first != '"' && (!isAlphanumeric(first) || first == 'R' || first == 'r') {
 			marker, _, _ = strings.Cut(findMarker(strings.TrimSpace(string(lineStart))), `"`)

@@ -16,16 +16,16 @@ var (
 	ordinalPattern = regexp.MustCompile(`(?i)^(st|nd|rd|th)\b`)
 )
 
-// isQuantityBare reports whether the quantity of the record that was just read is followed by a comma and
-// another cell, with no quote or space between them.
+// isQuantityBare reports whether the quantity of the record that was just read may lack quotes, and is followed by a
+// comma and another cell.
 func (t *tableReader) isQuantityBare(cells []string) bool {
 	if t.layout.Separator != ',' || t.quantityColumn < 0 || t.cellIndexes[t.quantityColumn]+1 >= len(cells) {
 		return false
 	}
 	index := t.cellIndexes[t.quantityColumn]
-	_, start := t.csv.FieldPos(index)
-	_, nextStart := t.csv.FieldPos(index + 1)
-	return nextStart == start+len(cells[index])+1
+	firstLine, _ := t.csv.FieldPos(0)
+	line, start := t.csv.FieldPos(index)
+	return line != firstLine || start > len(t.lineStart) || t.lineStart[start-1] != '"'
 }
 
 // checkSplitQuantity refuses a row that has a second valid reading, in which the quantity includes the following cells
