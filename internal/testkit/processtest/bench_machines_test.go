@@ -2,6 +2,7 @@ package processtest
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -45,6 +46,19 @@ func TestBenchChecksTheOutcomesOfRowsThatTimedOut(t *testing.T) {
 	}
 	_, _, err = bench.Check(directory, options.OutputDirectory, nil)
 	requireNoError(t, err)
+}
+
+func TestBenchPrefillsTheChainOutsideItsMeasurement(t *testing.T) {
+	directory, rowCount, cluster := startBenchCluster(t)
+	options := bench.RunOptions{WorkloadDirectory: directory, DevnetDirectory: cluster.Directory, OutputDirectory: t.TempDir(), PrefillCount: 3 * rowCount}
+	summary, err := bench.Run(t.Context(), options)
+	if err != nil || summary.TransferCount != rowCount || summary.PrefillCount != options.PrefillCount {
+		t.Fatalf("summary = %+v, error = %v, expected %d measured rows", summary, err, rowCount)
+	}
+	requireNoError(t, os.Remove(filepath.Join(options.OutputDirectory, bench.OpeningBalancesFileName)))
+	if _, _, err = bench.Check(directory, options.OutputDirectory, nil); err == nil {
+		t.Error("the check passes from the genesis balances, so the prefill changed no account")
+	}
 }
 
 func TestSeveralMachinesReplayOneWorkloadWithOneCheck(t *testing.T) {

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -96,6 +99,7 @@ func Generate(outputDirectory string, options GenerateOptions) (rowCount int, er
 	}
 	population := newPopulation(validators, options)
 	generator := &rowGenerator{options: options, population: population, random: rand.New(rand.NewPCG(options.Seed, 2))}
+	generator.referenceSource = rand.NewChaCha8(sha256.Sum256([]byte(formatUint(options.Seed))))
 	err = errors.Join(
 		tablefile.WriteFile(filepath.Join(outputDirectory, ValidatorsFileName), []string{"validator", "firm", "power"},
 			func(writer *tablefile.Writer) {
@@ -116,6 +120,8 @@ type rowGenerator struct {
 	population *population
 	random     *rand.Rand
 	rowCount   int
+	// referenceSource depends only on the seed, and never fails.
+	referenceSource *rand.ChaCha8
 }
 
 func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
@@ -154,7 +160,7 @@ func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
 		// Log-normal with a median of 200.00.
 		Amount:    1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64())),
 		Asset:     population.assets[asset],
-		Reference: fmt.Sprintf("%016X", permuteBits(g.options.Seed<<40+uint64(g.rowCount), 64)),
+		Reference: uuid.Must(uuid.NewRandomFromReader(g.referenceSource)).String(),
 	}
 	switch failure := g.random.Float64() / g.options.FailureShare; {
 	case failure < 0.2:

@@ -18,7 +18,7 @@ const (
 	SummaryFileName  = "summary.json"
 	TimelineFileName = "timeline.csv"
 	FirmsFileName    = "firms.csv"
-	// OpeningBalancesFileName holds the balances that an existing devnet had before the run.
+	// OpeningBalancesFileName holds the balances that an existing or prefilled devnet had before the run.
 	OpeningBalancesFileName = "opening_balances.csv"
 )
 

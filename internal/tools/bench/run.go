@@ -48,7 +48,9 @@ type RunOptions struct {
 	KeepDevnet bool
 	// ReferencePrefix makes the references new on a devnet that has run the workload before.
 	ReferencePrefix string
-	Client          client.Options
+	// PrefillCount is the number of transfers that are executed, and not measured, before the replay.
+	PrefillCount int
+	Client       client.Options
 	// Firms, if set, limits this machine to the rows of these firms; a group goes with its first row. It needs
 	// DevnetDirectory and either ListenAddress, where it waits for the other firms' machines and then checks all
 	// results, or JoinAddress, which is that machine's address.
@@ -108,8 +110,13 @@ func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) 
 	if r.JoinAddress != "" {
 		return nil, r.runWorker(ctx)
 	}
+	if r.PrefillCount > 0 {
+		if err := r.prefillChain(ctx); err != nil {
+			return nil, err
+		}
+	}
 	var opening []types.Amount
-	if r.DevnetDirectory != "" {
+	if r.DevnetDirectory != "" || r.PrefillCount > 0 {
 		if opening, err = r.saveBalances(ctx, OpeningBalancesFileName); err != nil {
 			return nil, err
 		}
@@ -327,7 +334,8 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 	summary.ValidatorCPUSeconds, summary.MaxValidatorRSSBytes, summary.MeasuredValidatorCount = r.usage.getTotals()
 	summary.ValidatorCPUSeconds = computeRatio(summary.ValidatorCPUSeconds, 1)
 	summary.CoresPerValidator = computeRatio(summary.ValidatorCPUSeconds, elapsed.Seconds()*float64(summary.MeasuredValidatorCount))
-	summary.ValidatorCount, summary.BlockIntervalMs = len(r.cluster.Nodes), blockIntervalMs
+	summary.CPUMicrosecondsPerTransfer = computeRatio(1e6*summary.ValidatorCPUSeconds, float64(summary.TransferCount*summary.MeasuredValidatorCount))
+	summary.PrefillCount, summary.ValidatorCount, summary.BlockIntervalMs = r.PrefillCount, len(r.cluster.Nodes), blockIntervalMs
 	summary.ElapsedSeconds, summary.LoadCPUSeconds = elapsed.Round(time.Millisecond).Seconds(), total.LoadCPUTime.Round(time.Millisecond).Seconds()
 	return summary, nil
 }

@@ -49,11 +49,14 @@ type Summary struct {
 
 	ValidatorCount int `json:"validator_count"`
 	// MeasuredValidatorCount is the number of validators whose metrics were read at least twice.
-	MeasuredValidatorCount int            `json:"measured_validator_count"`
-	ElapsedSeconds         float64        `json:"elapsed_seconds"`
-	CoresPerValidator      float64        `json:"cores_per_validator"`
-	LoadCPUSeconds         float64        `json:"load_cpu_seconds"`
-	StatusCounts           map[string]int `json:"status_counts"`
+	MeasuredValidatorCount int     `json:"measured_validator_count"`
+	ElapsedSeconds         float64 `json:"elapsed_seconds"`
+	CoresPerValidator      float64 `json:"cores_per_validator"`
+	// CPUMicrosecondsPerTransfer is the mean of the measured validators, with the fixed cost of the heights.
+	CPUMicrosecondsPerTransfer float64        `json:"cpu_microseconds_per_transfer"`
+	PrefillCount               int            `json:"prefill_count"`
+	LoadCPUSeconds             float64        `json:"load_cpu_seconds"`
+	StatusCounts               map[string]int `json:"status_counts"`
 	// ModelCheck is "passed", or the first disagreement with the ledger model.
 	ModelCheck string `json:"model_check"`
 	// Firms has the firms with rows. A group counts for the firm of its first row. FirmsFileName holds them.
@@ -176,8 +179,8 @@ func (s *Summary) WriteText(output io.Writer) {
 			machine.P50Ms, machine.P99Ms, machine.TransferCount, machine.Firms[0], len(machine.Firms)-1)
 	}
 	fmt.Fprintf(output, "Blocks       one every %.0f ms\n", s.BlockIntervalMs)
-	fmt.Fprintf(output, "Validators   %d (%d measured), %.3f cores each, at most %d MB resident\n",
-		s.ValidatorCount, s.MeasuredValidatorCount, s.CoresPerValidator, s.MaxValidatorRSSBytes/1e6)
+	fmt.Fprintf(output, "Validators   %d (%d measured), %.3f cores each, %.2f µs a transfer, at most %d MB resident\n",
+		s.ValidatorCount, s.MeasuredValidatorCount, s.CoresPerValidator, s.CPUMicrosecondsPerTransfer, s.MaxValidatorRSSBytes/1e6)
 	fmt.Fprintf(output, "Load         %.2f cores\n", computeRatio(s.LoadCPUSeconds, s.ElapsedSeconds))
 	fmt.Fprintf(output, "Model check  %s\n", s.ModelCheck)
 }

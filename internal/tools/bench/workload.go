@@ -53,7 +53,7 @@ func loadWorkload(directory string, assets []types.Asset, referencePrefix string
 	// Growing by append took two thirds of the time for 33 million rows. Unused capacity is never touched.
 	w := &workload{accounts: accounts, rows: make([]row, 0, info.Size()/shortRowBytes)}
 	var references strings.Builder
-	references.Grow(int(info.Size() / 2))
+	references.Grow(int(info.Size() * 2 / 3))
 	addRow := func(source tablefile.TransferRow) error {
 		assetIndex := slices.Index(w.assets, source.Asset)
 		if assetIndex < 0 {

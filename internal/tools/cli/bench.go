@@ -77,6 +77,9 @@ others, which take --join, and checks all results.`,
 			if maxBatch := options.Client.MaxBatch; maxBatch < 1 || maxBatch > types.MaxBatchTransfers {
 				return newUsageError(fmt.Errorf("--max-batch is %d, expected 1 to %d", maxBatch, types.MaxBatchTransfers))
 			}
+			if options.PrefillCount < 0 {
+				return newUsageError(fmt.Errorf("--prefill is %d, expected at least 0", options.PrefillCount))
+			}
 			if hasPeers := options.ListenAddress != "" || options.JoinAddress != ""; hasPeers != (len(options.Firms) > 0) || (hasPeers && options.DevnetDirectory == "") {
 				return newUsageError(errors.New("a run from several machines needs --devnet, --firms, and either --listen or --join"))
 			}
@@ -92,6 +95,7 @@ others, which take --join, and checks all results.`,
 	flags.DurationVar(&options.Client.MaxLinger, "max-linger", 0, "the same while the next block is far off (default: the SDK's)")
 	flags.DurationVar(&options.Client.Timeout, "timeout", 3*time.Minute, "wait for a row's receipt before it is unknown")
 	flags.StringVar(&options.ReferencePrefix, "reference-prefix", "", "put `TEXT` before every reference, to rerun a workload on a used devnet")
+	flags.IntVar(&options.PrefillCount, "prefill", 0, "first execute `COUNT` transfers with new references, to age the index")
 	flags.BoolVar(&options.KeepDevnet, "keep-devnet", false, "keep the local cluster's data in the output directory")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of this process to `FILE`")
 	flags.StringSliceVar(&options.Firms, "firms", nil, "submit only the rows of the firms with these `NAMES`; other machines submit the rest")
@@ -103,6 +107,7 @@ others, which take --join, and checks all results.`,
 	command.MarkFlagsOneRequired("out", "join")
 	command.MarkFlagsMutuallyExclusive("out", "join")
 	command.MarkFlagsMutuallyExclusive("listen", "join")
+	command.MarkFlagsMutuallyExclusive("prefill", "join")
 	return command
 }
 
