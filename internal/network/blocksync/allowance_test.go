@@ -18,11 +18,11 @@ func TestAllowanceForLargeBlocksOutlastsSmallDownloadsAndDecaysWithTime(t *testi
 	for _, cluster.rowCount = range []int{4500, 0, 0} {
 		cluster.extendChain(1, nodes...)
 	}
-	source := nodes[0].getPeer(nodes[1].config.Self)
+	source := nodes[0].peers.getPeer(nodes[1].config.Self)
 	advanceTime := func(duration time.Duration) { cluster.RunUntil(duration, func() bool { return false }) }
 	downloadBlock := func(height types.Height) (result error) {
 		isDone := false
-		nodes[0].startDownload(source, objectKey{kind: blockObject, index: uint64(height)}, 1<<20, func(_ [][]byte, err error) { result, isDone = err, true })
+		nodes[0].downloads.startDownload(source, objectKey{kind: blockObject, index: uint64(height)}, 1<<20, func(_ [][]byte, err error) { result, isDone = err, true })
 		cluster.waitUntil(time.Minute, "the download", func() bool { return isDone })
 		advanceTime(5 * time.Second) // Late chunks leave the link.
 		return result

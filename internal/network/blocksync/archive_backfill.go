@@ -10,34 +10,34 @@ import (
 
 // backfillFromArchive copies the missing heights from height downwards out of the node's own archive, until a read fails. It runs
 // beside the downloads from peers, so that a silent archive does not delay them.
-func (s *Syncer) backfillFromArchive(height types.Height) {
-	archive := s.config.Store.GetArchive()
-	if archive == nil || s.backfill.isReadingArchive || s.isBackfillSuspended() || !s.config.Store.GetMissingHeights().Contains(height) {
+func (b *backfill) backfillFromArchive(height types.Height) {
+	archive := b.config.Store.GetArchive()
+	if archive == nil || b.isReadingArchive || b.isBackfillSuspended() || !b.config.Store.GetMissingHeights().Contains(height) {
 		return
 	}
-	nextContext, isKnown := s.findContext(height + 1)
+	nextContext, isKnown := b.local.findContext(height + 1)
 	if !isKnown {
 		return
 	}
-	s.backfill.isReadingArchive = true
+	b.isReadingArchive = true
 	var committed *store.Committed
 	var readErr, storeErr error
 	var byteCount int
-	s.config.Loop.RunInBackground(func() {
+	b.config.Loop.RunInBackground(func() {
 		if committed, readErr = readArchivedParent(archive, &nextContext); readErr == nil {
-			byteCount, storeErr = len(committed.Block.AppendTo(nil))+len(committed.Results), s.storeHistory(committed)
+			byteCount, storeErr = len(committed.Block.AppendTo(nil))+len(committed.Results), b.storeHistory(committed)
 		}
 	}, func() {
 		if storeErr != nil {
-			s.reportStoreError(s.config.Self, committed.Header.GetCommit(committed.Certificate), storeErr)
+			b.reportStoreError(b.config.Self, committed.Header.GetCommit(committed.Certificate), storeErr)
 		}
 		if readErr != nil || storeErr != nil {
-			s.backfill.isReadingArchive = false
+			b.isReadingArchive = false
 			return
 		}
-		s.config.Loop.PostAfter(ratelimit.GetCost(int64(byteCount), s.config.BackfillBytesPerSecond), func() {
-			s.backfill.isReadingArchive = false
-			s.backfillFromArchive(height - 1)
+		b.config.Loop.PostAfter(ratelimit.GetCost(int64(byteCount), b.config.BackfillBytesPerSecond), func() {
+			b.isReadingArchive = false
+			b.backfillFromArchive(height - 1)
 		})
 	})
 }

@@ -37,7 +37,7 @@ func TestSilentArchiveOfASourceDelaysNoOtherObject(t *testing.T) {
 	cluster.requireNoError(server.store.Prune(5))
 	server.store.SetArchive(historygen.SilentArchive(func() { loop.isStalled = true }))
 	for range 2 * maxQueuedRequests {
-		client.sendMessage(client.getPeer(server.config.Self), &chunkRequest{key: objectKey{kind: blockObject, index: 1}})
+		client.peers.sendMessage(client.peers.getPeer(server.config.Self), &chunkRequest{key: objectKey{kind: blockObject, index: 1}})
 	}
 	cluster.RunUntil(time.Second, func() bool { return false })
 	cluster.extendChain(3, server)
@@ -67,7 +67,9 @@ func TestBlockIsFetchedWithoutBeingStored(t *testing.T) {
 	cluster.waitUntil(time.Minute, "catch-up", client.isAtTip)
 	cluster.requireNoError(client.store.Prune(5))
 	var fetched *store.Committed
-	client.config.Loop.Post(func() { client.startFetch(3, func(committed *store.Committed, _ error) { fetched = committed }) })
+	client.config.Loop.Post(func() {
+		client.backfill.startFetch(3, func(committed *store.Committed, _ error) { fetched = committed })
+	})
 	cluster.waitUntil(time.Second, "the fetch", func() bool { return fetched != nil })
 	if fetched.Header != cluster.history[2].Header || fetched.Confirm == nil || client.store.GetRanges().Contains(3) {
 		t.Fatalf("the fetched height is %d, or it lacks its confirm or was stored", fetched.GetHeight())

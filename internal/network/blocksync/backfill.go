@@ -25,9 +25,10 @@ const (
 	backfillCandidateCount = 8
 )
 
-// backfillState tracks the download of missing and damaged heights. Each gap is filled downwards, one
+// backfill downloads missing and damaged heights. Each gap is filled downwards, one
 // block at a time, so that every block is checked against the context that this node holds above it.
-type backfillState struct {
+type backfill struct {
+	*services
 	// gapOffset counts the gaps that were given up; it selects among the gaps, from the highest.
 	gapOffset    int
 	failureCount int
@@ -38,81 +39,83 @@ type backfillState struct {
 	isReadingArchive bool
 }
 
-func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter(delay, s.runBackfill) }
-
-// isBackfillSuspended puts catch-up first only while that has more than a window of blocks to fetch. A distant node is always a few heights behind.
-func (s *Syncer) isBackfillSuspended() bool {
-	return s.GetTarget() > s.getTip()+maxCatchUpWindow || s.lacksOwnEpochProofs()
+func (b *backfill) scheduleBackfill(delay time.Duration) {
+	b.config.Loop.PostAfter(delay, b.runBackfill)
 }
 
-func (s *Syncer) runBackfill() {
-	gaps := s.config.Store.GetMissingHeights()
-	if len(gaps) == 0 || s.isBackfillSuspended() {
-		s.scheduleBackfill(backfillRetryInterval)
+// isBackfillSuspended puts catch-up first only while that has more than a window of blocks to fetch. A distant node is always a few heights behind.
+func (b *backfill) isBackfillSuspended() bool {
+	return b.local.getTarget() > b.local.getTip()+maxCatchUpWindow || b.local.lacksOwnEpochProofs()
+}
+
+func (b *backfill) runBackfill() {
+	gaps := b.config.Store.GetMissingHeights()
+	if len(gaps) == 0 || b.isBackfillSuspended() {
+		b.scheduleBackfill(backfillRetryInterval)
 		return
 	}
-	height := gaps[len(gaps)-1-s.backfill.gapOffset%len(gaps)].Last
+	height := gaps[len(gaps)-1-b.gapOffset%len(gaps)].Last
 	// After a transient read error the height is intact, and the peers may have had the same error.
-	if byteCount, err := s.config.Store.CheckHeight(height); err == nil && !s.config.Store.GetMissingHeights().Contains(height) {
-		s.scheduleBackfill(ratelimit.GetCost(byteCount, s.config.BackfillBytesPerSecond))
+	if byteCount, err := b.config.Store.CheckHeight(height); err == nil && !b.config.Store.GetMissingHeights().Contains(height) {
+		b.scheduleBackfill(ratelimit.GetCost(byteCount, b.config.BackfillBytesPerSecond))
 		return
 	}
-	source := s.selectBackfillSource()
-	nextContext, isKnown := s.findContext(height + 1)
-	if !isKnown && s.config.Store.GetMissingHeights().Contains(height+1) {
-		s.scheduleBackfill(0) // That read has extended the gap, and the damage may go on, as in a truncated segment.
+	source := b.selectBackfillSource()
+	nextContext, isKnown := b.local.findContext(height + 1)
+	if !isKnown && b.config.Store.GetMissingHeights().Contains(height+1) {
+		b.scheduleBackfill(0) // That read has extended the gap, and the damage may go on, as in a truncated segment.
 		return
 	}
 	if source == nil || !isKnown {
-		s.backfillFromArchive(height)
-		s.backfill.gapOffset++
-		s.scheduleBackfill(backfillRetryInterval)
+		b.backfillFromArchive(height)
+		b.gapOffset++
+		b.scheduleBackfill(backfillRetryInterval)
 		return
 	}
-	maxBytes := getMaxBlockObjectBytes(s.config.GetView().Parameters.MaxBlockBytes)
-	if s.backfill.failureCount >= maxBackfillFailures {
+	maxBytes := getMaxBlockObjectBytes(b.config.GetView().Parameters.MaxBlockBytes)
+	if b.failureCount >= maxBackfillFailures {
 		// The limit may have been higher at that height, or the results are large.
 		maxBytes = largestBlockObjectBytes
 	}
 	var active *download
 	var commit types.SignedStatement
 	var storeErr error
-	active = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, maxBytes, func(chunks [][]byte) error {
-		committed, err := s.verifyHistory(chunks, &nextContext)
+	active = b.downloads.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, maxBytes, func(chunks [][]byte) error {
+		committed, err := b.verifyHistory(chunks, &nextContext)
 		if err == nil {
-			commit, storeErr = committed.Header.GetCommit(committed.Certificate), s.storeHistory(committed)
+			commit, storeErr = committed.Header.GetCommit(committed.Certificate), b.storeHistory(committed)
 		}
 		return err
 	}, func(isValid bool) {
 		if storeErr != nil {
-			s.reportStoreError(source.id, commit, storeErr)
+			b.reportStoreError(source.id, commit, storeErr)
 		}
 		if !isValid {
-			s.backfillFromArchive(height)
+			b.backfillFromArchive(height)
 		}
-		s.finishBackfill(active, isValid && storeErr == nil)
+		b.finishBackfill(active, isValid && storeErr == nil)
 	})
 }
 
 // reportStoreError reports that storeHistory has failed for the block of commit.
-func (s *Syncer) reportStoreError(sourceID transport.PeerID, commit types.SignedStatement, err error) {
-	s.config.Logger.Error("cannot store backfilled block", "height", commit.Height, "error", err)
-	if errors.Is(err, store.ErrConflict) && s.config.OnForeignCommit != nil {
-		s.config.OnForeignCommit(sourceID, commit)
+func (b *backfill) reportStoreError(sourceID transport.PeerID, commit types.SignedStatement, err error) {
+	b.config.Logger.Error("cannot store backfilled block", "height", commit.Height, "error", err)
+	if errors.Is(err, store.ErrConflict) && b.config.OnForeignCommit != nil {
+		b.config.OnForeignCommit(sourceID, commit)
 	}
 }
 
 // selectBackfillSource returns the last source during its time slice, and then the candidate whose
 // backfillPenaltyEnd has passed or is the earliest, or nil. Each failure takes one candidate away, because only a slow one may hold the height.
-func (s *Syncer) selectBackfillSource() *peer {
-	state, now := &s.backfill, s.config.Loop.GetMonotonicTime()
-	if state.lastSource != nil && now < state.timeSliceEnd {
-		return state.lastSource
+func (b *backfill) selectBackfillSource() *peer {
+	now := b.config.Loop.GetMonotonicTime()
+	if b.lastSource != nil && now < b.timeSliceEnd {
+		return b.lastSource
 	}
-	state.timeSliceEnd = now + backfillTimeSlice
-	selected := s.selectPeer((*peer).canDownload)
-	for count := 1 + state.failureCount; count < backfillCandidateCount && selected != nil && selected.backfillPenaltyEnd > now; count++ {
-		if candidate := s.selectPeer((*peer).canDownload); candidate != nil && candidate.backfillPenaltyEnd < selected.backfillPenaltyEnd {
+	b.timeSliceEnd = now + backfillTimeSlice
+	selected := b.peers.selectPeer((*peer).canDownload)
+	for count := 1 + b.failureCount; count < backfillCandidateCount && selected != nil && selected.backfillPenaltyEnd > now; count++ {
+		if candidate := b.peers.selectPeer((*peer).canDownload); candidate != nil && candidate.backfillPenaltyEnd < selected.backfillPenaltyEnd {
 			selected = candidate
 		}
 	}
@@ -121,81 +124,69 @@ func (s *Syncer) selectBackfillSource() *peer {
 
 // storeHistory keeps the stored heights one chain with rising times, on which the signer relies. It refuses a block whose time
 // does not rise or whose participation data is false, which only a faulty quorum certifies, and to close a gap whose two ends are on different branches.
-func (s *Syncer) storeHistory(committed *store.Committed) error {
+func (b *backfill) storeHistory(committed *store.Committed) error {
 	if header := &committed.Header; header.Payload.Time <= header.Context.ParentTime || header.Payload.Time != committed.NextContext.ParentTime {
 		return fmt.Errorf("time %d of block %d %w of its parent or its child", header.Payload.Time, committed.GetHeight(), store.ErrConflict)
 	}
-	if parent, err := s.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil {
+	if parent, err := b.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil {
 		if parent.NextContext != committed.Header.Context {
 			return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
 		}
-		if err := s.checkParticipation(parent, committed.Block.Participation); err != nil {
+		if err := b.checkParticipation(parent, committed.Block.Participation); err != nil {
 			return err
 		}
 	}
 	// For a height without a confirm record, this is the participation data of the child.
-	participation, err := s.config.Store.ReadConfirm(committed.GetHeight())
+	participation, err := b.config.Store.ReadConfirm(committed.GetHeight())
 	if err != nil {
 		return err
 	}
 	if verified := committed.Confirm; verified == nil || participation == nil || !bytes.Equal(verified.AppendTo(nil), participation.AppendTo(nil)) {
-		if err := s.checkParticipation(&committed.Commit, participation); err != nil {
+		if err := b.checkParticipation(&committed.Commit, participation); err != nil {
 			return err
 		}
 	}
-	return s.config.Store.Backfill(committed)
+	return b.config.Store.Backfill(committed)
 }
 
 // checkParticipation verifies the participation data, if any, of the child of commit. The store returns that as the confirm
 // certificate of commit. It signs the context of commit, so it can be checked only when the second of the two is stored.
-func (s *Syncer) checkParticipation(commit *store.Commit, participation *types.Aggregate) error {
+func (b *backfill) checkParticipation(commit *store.Commit, participation *types.Aggregate) error {
 	if participation == nil {
 		return nil
 	}
-	validators, err := s.config.LightClient.GetContextValidators(&commit.Header.Context)
+	validators, err := b.config.LightClient.GetContextValidators(&commit.Header.Context)
 	if err != nil {
 		return err
 	}
 	confirm := types.SignedStatement{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Aggregate: *participation}
-	if err := s.verifyCertificate(confirm, validators); err != nil {
+	if err := b.local.verifyCertificate(confirm, validators); err != nil {
 		return fmt.Errorf("participation data of block %d %w of its parent: %w", commit.GetHeight()+1, store.ErrConflict, err)
 	}
 	return nil
 }
 
-func (s *Syncer) finishBackfill(finished *download, isStored bool) {
-	state, now := &s.backfill, s.config.Loop.GetMonotonicTime()
+func (b *backfill) finishBackfill(finished *download, isStored bool) {
+	now := b.config.Loop.GetMonotonicTime()
 	if overrun := now - finished.startTime - backfillTimeSlice; overrun > 0 {
 		// With this factor, the overruns of one of n peers take at most 1/n of the time.
-		finished.source.backfillPenaltyEnd = max(finished.source.backfillPenaltyEnd, now+overrun*time.Duration(len(s.peers.list)))
+		finished.source.backfillPenaltyEnd = max(finished.source.backfillPenaltyEnd, now+overrun*time.Duration(len(b.peers.list)))
 	}
 	if isStored {
-		state.lastSource, state.failureCount = finished.source, 0
-		s.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, s.config.BackfillBytesPerSecond))
+		b.lastSource, b.failureCount = finished.source, 0
+		b.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, b.config.BackfillBytesPerSecond))
 		return
 	}
-	state.lastSource = nil
-	if state.failureCount++; state.failureCount >= maxBackfillFailures {
-		state.gapOffset++
+	b.lastSource = nil
+	if b.failureCount++; b.failureCount >= maxBackfillFailures {
+		b.gapOffset++
 	}
-	s.scheduleBackfill(min(backfillRetryInterval, time.Duration(state.failureCount)*50*time.Millisecond))
-}
-
-// findContext returns this node's own context of height.
-func (s *Syncer) findContext(height types.Height) (types.Context, bool) {
-	if view := s.config.GetView(); view.GetHeight() == height {
-		return view.Context, true
-	}
-	commit, err := s.config.Store.ReadCommit(height)
-	if err != nil {
-		return types.Context{}, false
-	}
-	return commit.Header.Context, true
+	b.scheduleBackfill(min(backfillRetryInterval, time.Duration(b.failureCount)*50*time.Millisecond))
 }
 
 // verifyHistory checks that a blockObject holds the block and the results that led to nextContext.
-func (s *Syncer) verifyHistory(chunks [][]byte, nextContext *types.Context) (*store.Committed, error) {
-	proven, err := s.verifyBlockObject(chunks, nextContext.Height-1)
+func (b *backfill) verifyHistory(chunks [][]byte, nextContext *types.Context) (*store.Committed, error) {
+	proven, err := b.local.verifyBlockObject(chunks, nextContext.Height-1)
 	if err != nil {
 		return nil, err
 	}

@@ -20,9 +20,12 @@ const (
 
 type barrierWaiter struct{ done func(types.Height) }
 
-// barrierState coalesces waiters: those that arrive during a query wait for the next one, because the
+// readBarrier coalesces waiters: those that arrive during a query wait for the next one, because the
 // running query's answers may be older than their request.
-type barrierState struct {
+type readBarrier struct {
+	*services
+	discovery *tipDiscovery
+
 	query         *barrierQuery
 	waiters       []*barrierWaiter
 	nextStartTime time.Duration
@@ -38,67 +41,49 @@ type barrierQuery struct {
 	cancelTimer func()
 }
 
-// WaitUntilCurrent calls done, on the loop, with this node's tip once that is at least every height
-// that was acknowledged to any client before the call. Without a reachable quorum it waits until
-// cancel is called; done may still run once after that.
-//
-// An acknowledged height has been committed by a quorum of its set. So if a height above the tip T was
-// acknowledged, a quorum of set(T+1) or of set(T+2) is above T, and no quorums of both sets can
-// truthfully report at most T afterwards.
-func (s *Syncer) WaitUntilCurrent(done func(types.Height)) (cancel func()) {
-	waiter := &barrierWaiter{done: done}
-	s.config.Loop.Post(func() {
-		s.barrier.waiters = append(s.barrier.waiters, waiter)
-		s.advanceBarrier()
-	})
-	return func() { s.config.Loop.Post(func() { s.removeWaiter(waiter) }) }
-}
-
-func (s *Syncer) removeWaiter(waiter *barrierWaiter) {
+func (b *readBarrier) removeWaiter(waiter *barrierWaiter) {
 	if waiter.done == nil {
 		return
 	}
 	isRemoved := func(entry *barrierWaiter) bool { return entry == waiter }
-	s.barrier.waiters = slices.DeleteFunc(s.barrier.waiters, isRemoved)
-	if query := s.barrier.query; query != nil {
+	b.waiters = slices.DeleteFunc(b.waiters, isRemoved)
+	if query := b.query; query != nil {
 		query.waiters = slices.DeleteFunc(query.waiters, isRemoved)
-		s.advanceBarrier()
+		b.advanceBarrier()
 	}
 }
 
-func (s *Syncer) advanceBarrier() {
-	state := &s.barrier
-	if query := state.query; query != nil {
-		tip, isCurrent := s.checkQuery(query)
+func (b *readBarrier) advanceBarrier() {
+	if query := b.query; query != nil {
+		tip, isCurrent := b.checkQuery(query)
 		if !isCurrent && len(query.waiters) > 0 {
 			return
 		}
 		query.cancelTimer()
-		state.query, state.lastAnswered = nil, query.tips
+		b.query, b.lastAnswered = nil, query.tips
 		for _, waiter := range query.waiters {
 			waiter.done(tip)
 			waiter.done = nil
 		}
 	}
-	if len(state.waiters) == 0 || state.isScheduled {
+	if len(b.waiters) == 0 || b.isScheduled {
 		return
 	}
-	state.isScheduled = true
-	s.config.Loop.PostAfter(max(0, state.nextStartTime-s.config.Loop.GetMonotonicTime()), s.startQuery)
+	b.isScheduled = true
+	b.config.Loop.PostAfter(max(0, b.nextStartTime-b.config.Loop.GetMonotonicTime()), b.startQuery)
 }
 
-func (s *Syncer) startQuery() {
-	state := &s.barrier
-	query := &barrierQuery{nonce: s.random.Uint64(), waiters: state.waiters, tips: map[transport.PeerID]types.Height{}}
-	state.query, state.waiters, state.isScheduled = query, nil, false
-	state.nextStartTime = s.config.Loop.GetMonotonicTime() + barrierSpacing
-	s.sendQuery(query, 0)
-	s.advanceBarrier()
+func (b *readBarrier) startQuery() {
+	query := &barrierQuery{nonce: b.random.Uint64(), waiters: b.waiters, tips: map[transport.PeerID]types.Height{}}
+	b.query, b.waiters, b.isScheduled = query, nil, false
+	b.nextStartTime = b.config.Loop.GetMonotonicTime() + barrierSpacing
+	b.sendQuery(query, 0)
+	b.advanceBarrier()
 }
 
 // getBarrierSets returns the tip and the distinct sets of the two heights after it.
-func (s *Syncer) getBarrierSets() (types.Height, []*types.ValidatorSet) {
-	view := s.config.GetView()
+func (b *readBarrier) getBarrierSets() (types.Height, []*types.ValidatorSet) {
+	view := b.config.GetView()
 	sets := []*types.ValidatorSet{view.Validators}
 	if next := view.GetValidatorsOfNextHeight(); next.GetHash() != view.Validators.GetHash() {
 		sets = append(sets, next)
@@ -107,36 +92,36 @@ func (s *Syncer) getBarrierSets() (types.Height, []*types.ValidatorSet) {
 }
 
 // sendQuery asks the validators that have not answered; previousDelay is 0 the first time.
-func (s *Syncer) sendQuery(query *barrierQuery, previousDelay time.Duration) {
+func (b *readBarrier) sendQuery(query *barrierQuery, previousDelay time.Duration) {
 	payload := encodeMessage(&barrierRequest{nonce: query.nonce})
-	_, sets := s.getBarrierSets()
+	_, sets := b.getBarrierSets()
 	for _, validators := range sets {
 		var askedPower types.Power
-		for _, validator := range s.orderValidators(validators) {
+		for _, validator := range b.orderValidators(validators) {
 			if previousDelay == 0 && validators.IsQuorum(askedPower-askedPower/16) {
 				break
 			}
-			if _, hasAnswered := query.tips[validator.NodeKey]; !hasAnswered && s.config.Network.IsConnected(validator.NodeKey) {
-				s.config.Network.Send(validator.NodeKey, transport.Sync, payload)
+			if _, hasAnswered := query.tips[validator.NodeKey]; !hasAnswered && b.config.Network.IsConnected(validator.NodeKey) {
+				b.config.Network.Send(validator.NodeKey, transport.Sync, payload)
 				askedPower += validator.Power
 			}
 		}
 	}
 	delay := min(maxBarrierRetryInterval, max(barrierWideningDelay, 2*previousDelay))
-	query.cancelTimer = s.config.Loop.PostAfter(delay, func() {
-		s.sendQuery(query, delay)
-		s.advanceBarrier()
+	query.cancelTimer = b.config.Loop.PostAfter(delay, func() {
+		b.sendQuery(query, delay)
+		b.advanceBarrier()
 	})
 }
 
 // orderValidators puts first those that answered last time, and among them the most powerful.
-func (s *Syncer) orderValidators(validators *types.ValidatorSet) []*types.Validator {
+func (b *readBarrier) orderValidators(validators *types.ValidatorSet) []*types.Validator {
 	var answered, others []*types.Validator
 	for index := range validators.GetCount() {
 		validator := validators.GetValidator(index)
-		if _, hasAnswered := s.barrier.lastAnswered[validator.NodeKey]; hasAnswered {
+		if _, hasAnswered := b.lastAnswered[validator.NodeKey]; hasAnswered {
 			answered = append(answered, validator)
-		} else if validator.NodeKey != s.config.Self {
+		} else if validator.NodeKey != b.config.Self {
 			others = append(others, validator)
 		}
 	}
@@ -146,16 +131,16 @@ func (s *Syncer) orderValidators(validators *types.ValidatorSet) []*types.Valida
 	return append(answered, others...)
 }
 
-func (s *Syncer) checkQuery(query *barrierQuery) (types.Height, bool) {
+func (b *readBarrier) checkQuery(query *barrierQuery) (types.Height, bool) {
 	// Recovery is read first: it makes only a tip count that is read afterwards.
-	isRecovered := s.config.IsRecovered()
-	tip, sets := s.getBarrierSets()
+	isRecovered := b.config.IsRecovered()
+	tip, sets := b.getBarrierSets()
 	for _, validators := range sets {
 		var power types.Power
 		for index := range validators.GetCount() {
 			validator := validators.GetValidator(index)
 			reportedTip, hasAnswered := query.tips[validator.NodeKey]
-			if (hasAnswered && reportedTip <= tip) || (validator.NodeKey == s.config.Self && isRecovered) {
+			if (hasAnswered && reportedTip <= tip) || (validator.NodeKey == b.config.Self && isRecovered) {
 				power += validator.Power
 			}
 		}
@@ -166,20 +151,20 @@ func (s *Syncer) checkQuery(query *barrierQuery) (types.Height, bool) {
 	return tip, true
 }
 
-func (s *Syncer) handleBarrierRequest(client *peer, request *barrierRequest) {
-	if s.admitMessage(client) && s.config.IsRecovered() {
-		s.sendMessage(client, &barrierResponse{nonce: request.nonce, tip: max(s.getTip(), s.config.Store.GetTip())})
+func (b *readBarrier) handleBarrierRequest(client *peer, request *barrierRequest) {
+	if b.peers.admitMessage(client) && b.config.IsRecovered() {
+		b.peers.sendMessage(client, &barrierResponse{nonce: request.nonce, tip: max(b.local.getTip(), b.config.Store.GetTip())})
 	}
 }
 
-func (s *Syncer) handleBarrierResponse(sender *peer, response *barrierResponse) {
-	query := s.barrier.query
+func (b *readBarrier) handleBarrierResponse(sender *peer, response *barrierResponse) {
+	query := b.query
 	if query == nil || query.nonce != response.nonce {
 		return
 	}
 	if _, hasAnswered := query.tips[sender.id]; !hasAnswered {
 		query.tips[sender.id] = response.tip
-		s.handleHint(sender, response.tip)
-		s.advanceBarrier()
+		b.discovery.handleHint(sender, response.tip)
+		b.advanceBarrier()
 	}
 }

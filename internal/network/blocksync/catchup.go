@@ -21,13 +21,19 @@ const (
 	consensusGracePeriod = time.Second
 )
 
-type catchUpState struct {
+// catchUp downloads and applies the blocks between the tip and the target.
+type catchUp struct {
+	*services
+	forks        *forkDetector
+	subscription *subscription
+	// isSuspended reports whether state sync has priority.
+	isSuspended func() bool
+
 	slots map[types.Height]*blockSlot
 	// clearedHeight is the height up to which slots were removed.
-	clearedHeight      types.Height
-	recentBlockBytes   int64
-	isApplying         bool
-	epochDownloadCount int
+	clearedHeight    types.Height
+	recentBlockBytes int64
+	isApplying       bool
 	// failureCount counts the failed downloads of the block after the current tip.
 	failureCount int
 	// hasRefusedBlock says that a certified block did not follow this node's chain. That rules out state
@@ -40,7 +46,6 @@ type catchUpState struct {
 	recentDownloadTime time.Duration
 	// windowReduction is taken from maxCatchUpWindow. Timeouts raise it, and each prompt block or window of slow ones lowers it.
 	windowReduction, slowBlockCount int64
-	expired                         []expiredDownload
 }
 
 // blockSlot is one height of the window. Its proven is nil until the block has been verified.
@@ -55,94 +60,93 @@ type blockSlot struct {
 }
 
 // advanceCatchUp applies the next block if it is ready, and fills the window up to the target.
-func (s *Syncer) advanceCatchUp() {
-	view := s.config.GetView()
+func (c *catchUp) advanceCatchUp() {
+	view := c.config.GetView()
 	tip := view.GetHeight() - 1
-	s.clearSlots(tip)
-	if s.isCatchUpSuspended() {
+	c.clearSlots(tip)
+	if c.isSuspended() {
 		return
 	}
-	if !view.IsLeavingProtocol1() || s.adoptCommittedProtocol(view.GetHeight()) {
-		s.applyNextBlock(&view.Context)
+	if !view.IsLeavingProtocol1() || c.adoptCommittedProtocol(view.GetHeight()) {
+		c.applyNextBlock(&view.Context)
 	}
-	if s.waitForConsensus(tip) {
+	if c.waitForConsensus(tip) {
 		return
 	}
-	s.advanceSecondSource(s.catchUp.slots[tip+1])
-	window := min(maxCatchUpWindow-s.catchUp.windowReduction, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
+	c.advanceSecondSource(c.slots[tip+1])
+	window := min(maxCatchUpWindow-c.windowReduction, 2+maxCatchUpBytes/(1+c.recentBlockBytes))
 	if view.IsLeavingProtocol1() {
 		window = max(window, 2)
 	}
-	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {
-		if s.catchUp.slots[height] != nil {
+	for height := tip + 1; height <= min(c.local.getTarget(), tip+types.Height(window)); height++ {
+		if c.slots[height] != nil {
 			continue
 		}
-		source := s.selectBlockSource(height)
+		source := c.selectBlockSource(height)
 		if source == nil {
 			return
 		}
 		maxBytes := getMaxBlockObjectBytes(view.Parameters.MaxBlockBytes)
-		if height == tip+1 && s.catchUp.failureCount >= maxBlockFailures {
+		if height == tip+1 && c.failureCount >= maxBlockFailures {
 			maxBytes = largestBlockObjectBytes
 		}
-		s.fetchBlock(source, height, maxBytes)
+		c.fetchBlock(source, height, maxBytes)
 		if height == tip+1 {
-			s.advanceSecondSource(s.catchUp.slots[height])
+			c.advanceSecondSource(c.slots[height])
 		}
 	}
 }
 
 // waitForConsensus reports whether downloads are postponed, and then schedules their start. A validator
 // that is only slow would otherwise receive and decode its blocks twice, and fall further behind.
-func (s *Syncer) waitForConsensus(tip types.Height) bool {
-	if target := s.GetTarget(); target <= tip || target > tip+maxStreamedLag || s.config.CanCommit == nil || !s.config.CanCommit(tip+1) {
+func (c *catchUp) waitForConsensus(tip types.Height) bool {
+	if target := c.local.getTarget(); target <= tip || target > tip+maxStreamedLag || c.config.CanCommit == nil || !c.config.CanCommit(tip+1) {
 		return false
 	}
-	state, now := &s.catchUp, s.config.Loop.GetMonotonicTime()
-	if state.graceHeight != tip+1 {
-		state.graceHeight, state.graceEndTime = tip+1, now+consensusGracePeriod
-		s.config.Loop.PostAfter(consensusGracePeriod, s.advanceSync)
+	now := c.config.Loop.GetMonotonicTime()
+	if c.graceHeight != tip+1 {
+		c.graceHeight, c.graceEndTime = tip+1, now+consensusGracePeriod
+		c.config.Loop.PostAfter(consensusGracePeriod, c.advanceSync)
 	}
-	return now < state.graceEndTime
+	return now < c.graceEndTime
 }
 
 // selectBlockSource waits for a busy source rather than use one that failed recently, because one late
 // block holds up the whole window.
-func (s *Syncer) selectBlockSource(height types.Height) *peer {
-	now := s.config.Loop.GetMonotonicTime()
+func (c *catchUp) selectBlockSource(height types.Height) *peer {
+	now := c.config.Loop.GetMonotonicTime()
 	isReliable := func(candidate *peer) bool {
 		return candidate.claimedTip >= height && (candidate.failureCount == 0 || now > candidate.backoffEnd+probationTime)
 	}
-	hasReliable := s.selectPeer(isReliable) != nil
-	return s.selectPeer(func(candidate *peer) bool {
+	hasReliable := c.peers.selectPeer(isReliable) != nil
+	return c.peers.selectPeer(func(candidate *peer) bool {
 		return candidate.canDownload() && candidate.claimedTip >= height && (!hasReliable || isReliable(candidate))
 	})
 }
 
-func (s *Syncer) clearSlots(tip types.Height) {
-	state := &s.catchUp
-	if tip <= state.clearedHeight {
+func (c *catchUp) clearSlots(tip types.Height) {
+	if tip <= c.clearedHeight {
 		return
 	}
-	for height := state.clearedHeight + 1; height <= min(tip, state.clearedHeight+maxCatchUpWindow); height++ {
-		if slot := state.slots[height]; slot != nil {
-			s.stopDownload(slot.download)
-			s.stopDownload(slot.second)
-			delete(state.slots, height)
+	for height := c.clearedHeight + 1; height <= min(tip, c.clearedHeight+maxCatchUpWindow); height++ {
+		if slot := c.slots[height]; slot != nil {
+			c.downloads.stopDownload(slot.download)
+			c.downloads.stopDownload(slot.second)
+			delete(c.slots, height)
 		}
 	}
-	state.clearedHeight, state.failureCount = tip, 0
+	c.clearedHeight, c.failureCount = tip, 0
 }
 
-func (s *Syncer) fetchBlock(source *peer, height types.Height, maxBytes int64) {
+func (c *catchUp) fetchBlock(source *peer, height types.Height, maxBytes int64) {
 	slot := &blockSlot{height: height}
-	s.catchUp.slots[height], slot.download = slot, s.downloadBlock(slot, source, maxBytes)
+	c.slots[height], slot.download = slot, c.downloadBlock(slot, source, maxBytes)
 }
 
-func (s *Syncer) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (started *download) {
+func (c *catchUp) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (started *download) {
 	var proven *provenBlock
-	started = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(slot.height)}, maxBytes, func(chunks [][]byte) (err error) {
-		if proven, err = s.verifyBlockObject(chunks, slot.height); err == nil && len(proven.commit.Results) > maxUncheckedResultsBytes {
+	started = c.downloads.fetchVerified(source, objectKey{kind: blockObject, index: uint64(slot.height)}, maxBytes, func(chunks [][]byte) (err error) {
+		if proven, err = c.local.verifyBlockObject(chunks, slot.height); err == nil && len(proven.commit.Results) > maxUncheckedResultsBytes {
 			// The results are not used, but padding in them would earn the source time and shrink the window.
 			_, err = ledger.DecodeResults(proven.block, proven.commit.Results)
 		}
@@ -150,108 +154,131 @@ func (s *Syncer) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (s
 	}, func(isValid bool) {
 		started.chunks = nil
 		switch {
-		case s.catchUp.slots[slot.height] != slot || slot.proven != nil:
+		case c.slots[slot.height] != slot || slot.proven != nil:
 		case isValid:
-			s.acceptBlock(slot, started, proven)
+			c.acceptBlock(slot, started, proven)
 		case started == slot.second:
 			slot.second = nil
 		case started != slot.download: // A replaced second source.
 		case slot.second != nil:
 			slot.download, slot.second = slot.second, nil
 		default:
-			s.discardSlot(slot.height)
+			c.discardSlot(slot.height)
 		}
-		s.advanceSync()
+		c.advanceSync()
 	})
 	return started
 }
 
 // acceptBlock fills slot with the block that valid has delivered, and ends the other download.
-func (s *Syncer) acceptBlock(slot *blockSlot, valid *download, proven *provenBlock) {
-	s.abandonDownload(slot.download)
-	s.stopDownload(slot.second)
+func (c *catchUp) acceptBlock(slot *blockSlot, valid *download, proven *provenBlock) {
+	c.downloads.abandonDownload(slot.download)
+	c.downloads.stopDownload(slot.second)
 	slot.download, slot.second, slot.proven = valid, nil, proven
-	state := &s.catchUp
-	state.recentBlockBytes, state.recentDownloadTime = valid.objectBytes, s.config.Loop.GetMonotonicTime()-valid.startTime
-	if state.slowBlockCount++; state.recentDownloadTime < responseTimeout+valid.getSlowStartTime() || state.slowBlockCount >= maxCatchUpWindow-state.windowReduction {
-		state.windowReduction, state.slowBlockCount = max(state.windowReduction-1, 0), 0
+	c.recentBlockBytes, c.recentDownloadTime = valid.objectBytes, c.config.Loop.GetMonotonicTime()-valid.startTime
+	if c.slowBlockCount++; c.recentDownloadTime < responseTimeout+valid.getSlowStartTime() || c.slowBlockCount >= maxCatchUpWindow-c.windowReduction {
+		c.windowReduction, c.slowBlockCount = max(c.windowReduction-1, 0), 0
 	}
 }
 
-func (s *Syncer) discardSlot(height types.Height) {
-	delete(s.catchUp.slots, height)
-	if height == s.getTip()+1 {
-		s.catchUp.failureCount++
+func (c *catchUp) discardSlot(height types.Height) {
+	delete(c.slots, height)
+	if height == c.local.getTip()+1 {
+		c.failureCount++
 	}
 }
 
-func (s *Syncer) applyNextBlock(ownContext *types.Context) {
-	slot := s.catchUp.slots[ownContext.Height]
-	if slot == nil || slot.proven == nil || s.catchUp.isApplying {
+func (c *catchUp) applyNextBlock(ownContext *types.Context) {
+	slot := c.slots[ownContext.Height]
+	if slot == nil || slot.proven == nil || c.isApplying {
 		return
 	}
-	s.catchUp.isApplying = true
-	finish := func(err error) { s.config.Loop.Post(func() { s.finishBlock(slot, err) }) }
+	c.isApplying = true
+	finish := func(err error) { c.config.Loop.Post(func() { c.finishBlock(slot, err) }) }
 	if err := slot.proven.checkValidatorSet(ownContext); err != nil {
 		finish(err)
 		return
 	}
-	s.config.ApplyBlock(slot.proven.block, slot.proven.commit.Certificate, finish)
+	c.config.ApplyBlock(slot.proven.block, slot.proven.commit.Certificate, finish)
 }
 
-func (s *Syncer) finishBlock(slot *blockSlot, err error) {
-	s.catchUp.isApplying = false
+func (c *catchUp) finishBlock(slot *blockSlot, err error) {
+	c.isApplying = false
 	height, source := slot.proven.getHeight(), slot.download.source
-	if s.getTip() < height {
+	if c.local.getTip() < height {
 		// A certified block that does not apply is from another branch of a fork, or the node has
 		// halted. Another source may hold this node's branch.
-		s.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
-		delete(s.catchUp.slots, height)
-		s.catchUp.hasRefusedBlock = true
-		if commit := &slot.proven.commit; commit.Header.Context != s.config.GetView().Context {
-			s.reportPeerCommit(&commit.Header, commit.Certificate)
-			s.suspectFork(source, height)
+		c.peers.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
+		delete(c.slots, height)
+		c.hasRefusedBlock = true
+		if commit := &slot.proven.commit; commit.Header.Context != c.config.GetView().Context {
+			c.forks.reportPeerCommit(&commit.Header, commit.Certificate)
+			c.forks.suspectFork(source, height)
 		}
 	} else {
-		s.checkResultsSize(source, slot.proven)
+		c.checkResultsSize(source, slot.proven)
 		if slot.proven.confirm != nil {
-			s.deliverVerifiedConfirm(slot.proven.commitProof)
+			c.deliverVerifiedConfirm(slot.proven.commitProof)
 		}
 	}
-	if height == s.GetTarget() && len(s.subscription.publishers) == 0 {
+	if height == c.local.getTarget() && len(c.subscription.publishers) == 0 {
 		// The chain has moved on during the download.
-		s.sendMessage(source, &statusRequest{})
+		c.peers.sendMessage(source, &statusRequest{})
 	}
-	s.advanceSync()
+	c.advanceSync()
 }
 
 // checkResultsSize records a failure of source if it has padded the results of an applied block. False effects decode, and
 // a source can omit the confirm that authenticates their root, so only the node's own results show them.
-func (s *Syncer) checkResultsSize(source *peer, proven *provenBlock) {
+func (c *catchUp) checkResultsSize(source *peer, proven *provenBlock) {
 	servedBytes := len(proven.commit.Results)
 	if servedBytes <= maxUncheckedResultsBytes {
 		return
 	}
-	own, err := s.config.Store.ReadCommit(proven.getHeight())
+	own, err := c.config.Store.ReadCommit(proven.getHeight())
 	if err == nil && own.Header == proven.commit.Header && servedBytes > len(own.Results)+maxUncheckedResultsBytes {
-		s.recordFailure(source, fmt.Errorf("the results of height %d have %d bytes, expected %d", proven.getHeight(), servedBytes, len(own.Results)))
+		c.peers.recordFailure(source, fmt.Errorf("the results of height %d have %d bytes, expected %d", proven.getHeight(), servedBytes, len(own.Results)))
 	}
 }
 
 // deliverVerifiedConfirm passes on the confirm of proof if it is for this node's own block and results.
-func (s *Syncer) deliverVerifiedConfirm(proof *commitProof) {
-	if s.config.OnConfirm == nil {
+func (c *catchUp) deliverVerifiedConfirm(proof *commitProof) {
+	if c.config.OnConfirm == nil {
 		return
 	}
-	nextContext := s.config.GetView().Context
+	nextContext := c.config.GetView().Context
 	if nextContext.Height != proof.commit.NextContext.Height {
-		commit, err := s.config.Store.ReadCommit(proof.getHeight())
+		commit, err := c.config.Store.ReadCommit(proof.getHeight())
 		if err != nil {
 			return
 		}
 		nextContext = commit.NextContext
 	}
 	if nextContext == proof.commit.NextContext {
-		s.config.OnConfirm(proof.getHeight(), *proof.confirm)
+		c.config.OnConfirm(proof.getHeight(), *proof.confirm)
 	}
+}
+
+// handleTimeout halves the window if key is one of its blocks, because the downloads may share a slow link.
+func (c *catchUp) handleTimeout(key objectKey) {
+	if key.kind == blockObject && c.slots[types.Height(key.index)] != nil {
+		c.windowReduction = maxCatchUpWindow - max((maxCatchUpWindow-c.windowReduction)/2, 1)
+	}
+}
+
+// adoptCommittedProtocol reports whether the block at stopHeight, which would end protocol 1, may be applied. A quorum on
+// a release without protocol 2 may have passed that stop, so the block waits for a certificate of its next context.
+func (c *catchUp) adoptCommittedProtocol(stopHeight types.Height) bool {
+	slot, nextSlot := c.slots[stopHeight], c.slots[stopHeight+1]
+	switch {
+	case slot == nil || slot.proven == nil || c.isApplying:
+		return false
+	case slot.proven.confirm != nil:
+		c.config.AdoptProtocol(slot.proven.commit.NextContext)
+	case nextSlot != nil && nextSlot.proven != nil:
+		c.config.AdoptProtocol(nextSlot.proven.commit.Header.Context)
+	default:
+		return false
+	}
+	return true
 }

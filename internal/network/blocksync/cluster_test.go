@@ -189,3 +189,5 @@ func (c *testCluster) rewriteMessages(rewrite func(from, to int, original messag
 		return rewritten != nil
 	}
 }
+
+func (n *testNode) getTip() types.Height { return n.local.getTip() }

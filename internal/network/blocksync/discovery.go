@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -19,114 +18,102 @@ const (
 	hintDelay = 150 * time.Millisecond
 )
 
-type discoveryState struct {
+// tipDiscovery asks peers for their status, and moves the target to the highest tip that verifies.
+type tipDiscovery struct {
+	*services
+	forks     *forkDetector
+	stateSync *stateSync
+
 	lastCommitTime    time.Duration
 	nextWideProbeTime time.Duration
 }
 
-// ReportPeerTip passes on an unproven hint that a peer has committed height.
-func (s *Syncer) ReportPeerTip(peerID transport.PeerID, height types.Height) {
-	s.config.Loop.TryPost(func() {
-		if source := s.getPeer(peerID); source != nil {
-			s.handleHint(source, height)
-		}
-	})
-}
-
-func (s *Syncer) handleHint(source *peer, height types.Height) {
-	if height <= s.getTip() || source.isHintPending {
+func (d *tipDiscovery) handleHint(source *peer, height types.Height) {
+	if height <= d.local.getTip() || source.isHintPending {
 		return
 	}
 	source.hintedTip, source.isHintPending = height, true
-	s.config.Loop.PostAfter(hintDelay, func() {
+	d.config.Loop.PostAfter(hintDelay, func() {
 		source.isHintPending = false
-		if source.hintedTip > max(s.getTip(), source.claimedTip) {
-			s.sendMessage(source, &statusRequest{})
+		if source.hintedTip > max(d.local.getTip(), source.claimedTip) {
+			d.peers.sendMessage(source, &statusRequest{})
 		}
 	})
 }
 
-// runProbeTimer also retries whatever waited for a source's backoff to end. A validator that commits
-// at the normal pace sends nothing.
-func (s *Syncer) runProbeTimer() {
-	s.config.Loop.PostAfter(probeInterval, s.runProbeTimer)
-	view := s.config.GetView()
-	silence := s.config.Loop.GetMonotonicTime() - s.discovery.lastCommitTime
-	isSilent := s.discovery.lastCommitTime == 0 || silence > 2*view.Parameters.GetBlockInterval()+probeInterval
-	if isSilent || s.GetTarget() > s.getTip() || s.lacksOwnEpochProofs() {
-		s.probePeers(probeFanout)
-	}
-	s.renewSubscriptions(view, isSilent)
-	s.advanceForkSearches()
-	s.advanceSync()
-}
-
-func (s *Syncer) probePeers(count int) {
+func (d *tipDiscovery) probePeers(count int) {
 	var asked []*peer
 	for range count {
-		selected := s.selectPeer(func(candidate *peer) bool { return !slices.Contains(asked, candidate) })
+		selected := d.peers.selectPeer(func(candidate *peer) bool { return !slices.Contains(asked, candidate) })
 		if selected == nil {
 			return
 		}
-		s.sendMessage(selected, &statusRequest{})
+		d.peers.sendMessage(selected, &statusRequest{})
 		asked = append(asked, selected)
 	}
 }
 
-func (s *Syncer) handleStatus(sender *peer, status *statusResponse) {
-	if status.tipCommit == nil || !s.admitMessage(sender) {
+func (d *tipDiscovery) handleStatus(sender *peer, status *statusResponse) {
+	if status.tipCommit == nil || !d.peers.admitMessage(sender) {
 		return
 	}
 	sender.claimedTip, sender.unverifiedTip = status.tipCommit.Height, status.tipCommit
 	sender.snapshotHeight, sender.snapshotBytes = status.snapshotHeight, status.snapshotBytes
-	if status.tipCommit.Height <= s.getTip() {
-		s.compareLowerTip(sender, status.tipCommit)
+	if status.tipCommit.Height <= d.local.getTip() {
+		d.forks.compareLowerTip(sender, status.tipCommit)
 	}
-	s.verifyTip(sender)
-	s.advanceSync()
+	d.verifyTip(sender)
+	d.advanceSync()
 }
 
 // verifyTip moves the target if the peer's certificate is above it and valid. A certificate of an
 // epoch that the light client lacks stays unverified until the epoch proofs have arrived.
-func (s *Syncer) verifyTip(source *peer) {
+func (d *tipDiscovery) verifyTip(source *peer) {
 	claim := source.unverifiedTip
-	if claim == nil || source.isVerifyingTip || max(source.backoffEnd, source.disputeEnd) > s.config.Loop.GetMonotonicTime()+maxBackoff {
+	if claim == nil || source.isVerifyingTip || max(source.backoffEnd, source.disputeEnd) > d.config.Loop.GetMonotonicTime()+maxBackoff {
 		return
 	}
-	if claim.Height <= max(s.getTip(), s.GetTarget()) {
+	if claim.Height <= max(d.local.getTip(), d.local.getTarget()) {
 		source.unverifiedTip = nil
 		return
 	}
-	validators, err := s.config.LightClient.GetValidators(claim.Height)
+	validators, err := d.config.LightClient.GetValidators(claim.Height)
 	if err != nil {
 		return
 	}
 	source.unverifiedTip, source.isVerifyingTip = nil, true
-	s.config.Loop.RunInBackground(func() { err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators) }, func() {
+	d.config.Loop.RunInBackground(func() { err = claim.VerifyQuorum(d.config.Scheme, d.local.chainID, validators) }, func() {
 		if source.isVerifyingTip = false; err != nil {
-			s.suspectFork(source, claim.Height)
+			d.forks.suspectFork(source, claim.Height)
 		}
-		switch current, _ := s.config.LightClient.GetValidators(claim.Height); {
+		switch current, _ := d.config.LightClient.GetValidators(claim.Height); {
 		case current != validators: // The epoch proof was replaced during the check.
 		case err == nil:
-			s.raiseTarget(claim.Height)
-		case s.hasPeersEpochProof():
-			s.handleDispute(source)
+			d.raiseTarget(claim.Height)
+		case d.local.hasPeersEpochProof():
+			d.handleDispute(source)
 		default:
 			source.claimedTip, source.unverifiedTip = 0, nil
-			s.recordFailure(source, err)
+			d.peers.recordFailure(source, err)
 			return
 		}
-		s.verifyTip(source)
-		s.advanceSync()
+		d.verifyTip(source)
+		d.advanceSync()
 	})
 }
 
-func (s *Syncer) raiseTarget(height types.Height) {
-	s.target.Store(uint64(max(height, s.GetTarget())))
-	if now := s.config.Loop.GetMonotonicTime(); height > s.getTip()+2 && now >= s.discovery.nextWideProbeTime {
-		s.discovery.nextWideProbeTime = now + 4*probeInterval
-		s.probePeers(wideProbeFanout)
-		s.collectSnapshotOffers()
+func (d *tipDiscovery) raiseTarget(height types.Height) {
+	d.local.target.Store(uint64(max(height, d.local.getTarget())))
+	if now := d.config.Loop.GetMonotonicTime(); height > d.local.getTip()+2 && now >= d.nextWideProbeTime {
+		d.nextWideProbeTime = now + 4*probeInterval
+		d.probePeers(wideProbeFanout)
+		d.stateSync.collectSnapshotOffers()
 	}
+}
+
+// handleDispute keeps source for the blocks up to such a header, although its tip or its epoch proofs do
+// not verify under the set that the header names.
+func (d *tipDiscovery) handleDispute(source *peer) {
+	source.disputeEnd = d.config.Loop.GetMonotonicTime() + invalidDataBackoff
+	d.raiseTarget(d.local.getLastCutoffHeight())
 }

@@ -47,6 +47,6 @@ func TestBackfillCompletesOnANodeThatAlwaysLags(t *testing.T) {
 		t.Fatal("state sync left no missing heights")
 	}
 	// The node knows of these heights, but no peer has delivered them yet.
-	node.raiseTarget(node.getTip() + lag)
+	node.discovery.raiseTarget(node.getTip() + lag)
 	node.requireCompleteHistory()
 }

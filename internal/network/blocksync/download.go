@@ -3,6 +3,7 @@ package blocksync
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
@@ -22,7 +23,21 @@ const (
 	maxTimeoutDoublings = 6
 	// maxSourceRoundTrip bounds the time that a source gains by seeming more distant than a quorum.
 	maxSourceRoundTrip = 300 * time.Millisecond
+	// maxExpiredDownloads bounds the timed-out downloads whose chunks are still recognized.
+	maxExpiredDownloads = 1024
 )
+
+// downloader fetches objects in chunks, and enforces the deadlines of their sources.
+type downloader struct {
+	config               *Config
+	peers                *peerTable
+	onTimeout            func(objectKey)
+	onInvalidCertificate func(source *peer)
+
+	active  map[uint32]*download
+	lastID  uint32
+	expired []expiredDownload
+}
 
 // download fetches one object from one source, because sources encode an object differently.
 type download struct {
@@ -46,22 +61,22 @@ type download struct {
 
 // startDownload fetches an object of at most maxBytes. Unless the download is stopped, done is called
 // later, on the loop, with the chunks or an error. The caller records the outcome against the source.
-func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
-	s.lastDownload++
-	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done, allowance: &source.timeoutAllowance}
+func (d *downloader) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
+	d.lastID++
+	started := &download{id: d.lastID, source: source, key: key, maxBytes: maxBytes, done: done, allowance: &source.timeoutAllowance}
 	if key.kind == snapshotObject {
 		started.allowance = &source.snapshotAllowance
 	}
-	started.startTime = s.config.Loop.GetMonotonicTime()
+	started.startTime = d.config.Loop.GetMonotonicTime()
 	started.allowance.applyDecay(started.startTime)
-	roundTrip, _ := s.config.Network.GetRoundTrip(source.id)
-	started.roundTrip = max(min(roundTrip, maxSourceRoundTrip), transport.GetQuorumDelay(s.config.Network))
+	roundTrip, _ := d.config.Network.GetRoundTrip(source.id)
+	started.roundTrip = max(min(roundTrip, maxSourceRoundTrip), transport.GetQuorumDelay(d.config.Network))
 	started.deadline = started.startTime + started.scaleTimeout(responseTimeout) + started.getSlowStartTime()
-	s.downloads[started.id] = started
+	d.active[started.id] = started
 	source.downloadCount++
-	s.requestNextChunk(started)
+	d.requestNextChunk(started)
 	// A timer even for a deadline that a pause has already passed, so that done never runs before this returns.
-	started.cancelTimer = s.config.Loop.PostAfter(started.deadline-started.startTime, func() { s.checkDeadline(started) })
+	started.cancelTimer = d.config.Loop.PostAfter(started.deadline-started.startTime, func() { d.checkDeadline(started) })
 	return started
 }
 
@@ -76,72 +91,72 @@ func (d *download) scaleTimeout(timeout time.Duration) time.Duration {
 
 func (p *peer) canDownload() bool { return p.downloadCount < maxPeerDownloads }
 
-func (s *Syncer) requestNextChunk(active *download) {
-	s.sendMessage(active.source, &chunkRequest{downloadID: active.id, key: active.key, chunkIndex: uint32(len(active.chunks))})
+func (d *downloader) requestNextChunk(active *download) {
+	d.peers.sendMessage(active.source, &chunkRequest{downloadID: active.id, key: active.key, chunkIndex: uint32(len(active.chunks))})
 	active.chunks = append(active.chunks, nil)
 }
 
-func (s *Syncer) checkDeadline(active *download) {
-	if remaining := active.deadline - s.config.Loop.GetMonotonicTime(); remaining > 0 {
-		active.cancelTimer = s.config.Loop.PostAfter(remaining, func() { s.checkDeadline(active) })
+func (d *downloader) checkDeadline(active *download) {
+	if remaining := active.deadline - d.config.Loop.GetMonotonicTime(); remaining > 0 {
+		active.cancelTimer = d.config.Loop.PostAfter(remaining, func() { d.checkDeadline(active) })
 		return
 	}
 	// Only a source that was sending gets much more time; one that is silent is merely unreachable.
 	if active.receivedCount > 0 || active.allowance.timeoutCount < 2 {
-		active.allowance.addDoubling(s.config.Loop.GetMonotonicTime(), len(active.chunks[0]))
+		active.allowance.addDoubling(d.config.Loop.GetMonotonicTime(), len(active.chunks[0]))
 	}
-	s.recordTimeout(active)
-	s.finishDownload(active, errTimeout)
+	d.recordTimeout(active)
+	d.finishDownload(active, errTimeout)
 }
 
 // stopDownload abandons a download, which may be nil or finished, without calling done.
-func (s *Syncer) stopDownload(active *download) {
-	if active != nil && s.downloads[active.id] == active {
-		delete(s.downloads, active.id)
+func (d *downloader) stopDownload(active *download) {
+	if d.isActive(active) {
+		delete(d.active, active.id)
 		active.source.downloadCount--
 		active.cancelTimer()
 	}
 }
 
-func (s *Syncer) finishDownload(active *download, err error) {
-	s.stopDownload(active)
+func (d *downloader) finishDownload(active *download, err error) {
+	d.stopDownload(active)
 	if err == nil {
 		active.source.failureCount = 0
-		if s.config.Loop.GetMonotonicTime()-active.startTime < responseTimeout {
+		if d.config.Loop.GetMonotonicTime()-active.startTime < responseTimeout {
 			active.allowance.recordPromptDownload(active.objectBytes)
 		}
 	}
 	active.done(active.chunks, err)
 }
 
-func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
-	active := s.downloads[chunk.downloadID]
+func (d *downloader) handleChunk(sender *peer, chunk *chunkResponse) {
+	active := d.active[chunk.downloadID]
 	if active == nil {
-		s.handleLateChunk(sender, chunk)
+		d.handleLateChunk(sender, chunk)
 		return
 	}
 	if active.source != sender || int64(chunk.chunkIndex) >= int64(len(active.chunks)) || active.chunks[chunk.chunkIndex] != nil {
 		return
 	}
 	if err := active.checkChunk(chunk); err != nil {
-		s.finishDownload(active, err)
+		d.finishDownload(active, err)
 		return
 	}
 	active.objectBytes, active.chunks[chunk.chunkIndex] = chunk.objectBytes, chunk.data
 	active.receivedCount++
-	active.allowance.recordChunk(s.config.Loop.GetMonotonicTime(), len(chunk.data))
+	active.allowance.recordChunk(d.config.Loop.GetMonotonicTime(), len(chunk.data))
 	chunkCount := int((active.objectBytes + chunkBytes - 1) / chunkBytes)
 	if active.receivedCount == chunkCount {
-		s.finishDownload(active, nil)
+		d.finishDownload(active, nil)
 		return
 	}
 	earnedTime := active.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond)) + active.roundTrip
 	if chunk.chunkIndex == 0 {
 		earnedTime += active.scaleTimeout(responseTimeout)
 	}
-	active.deadline = min(active.deadline+earnedTime, s.config.Loop.GetMonotonicTime()+active.scaleTimeout(maxSavedTime)+active.getSlowStartTime())
+	active.deadline = min(active.deadline+earnedTime, d.config.Loop.GetMonotonicTime()+active.scaleTimeout(maxSavedTime)+active.getSlowStartTime())
 	for len(active.chunks) < min(chunkCount, active.receivedCount+maxChunksInFlight) {
-		s.requestNextChunk(active)
+		d.requestNextChunk(active)
 	}
 }
 
@@ -162,15 +177,15 @@ func (d *download) checkChunk(chunk *chunkResponse) error {
 
 // fetchVerified downloads an object and runs verifyObject on it off the loop. It records a failure of
 // either against the source, and then calls done on the loop with whether both succeeded.
-func (s *Syncer) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
-	return s.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
+func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
+	return d.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
 		finish := func() {
 			if err != nil {
-				s.recordFailure(source, fmt.Errorf("object of kind %d, index %d: %w", key.kind, key.index, err))
+				d.peers.recordFailure(source, fmt.Errorf("object of kind %d, index %d: %w", key.kind, key.index, err))
 			}
 			// The source's tip can have verified under this node's set although its branch has another, if their common members signed it.
 			if errors.Is(err, errInvalidCertificate) {
-				s.suspectFork(source, source.claimedTip)
+				d.onInvalidCertificate(source)
 			}
 			done(err == nil)
 		}
@@ -178,6 +193,40 @@ func (s *Syncer) fetchVerified(source *peer, key objectKey, maxBytes int64, veri
 			finish()
 			return
 		}
-		s.config.Loop.RunInBackground(func() { err = verifyObject(chunks) }, finish)
+		d.config.Loop.RunInBackground(func() { err = verifyObject(chunks) }, finish)
 	})
+}
+
+// abandonDownload stops an overdue download, which may be nil or finished, and counts that against its source.
+func (d *downloader) abandonDownload(overdue *download) {
+	if d.isActive(overdue) {
+		d.stopDownload(overdue)
+		d.peers.recordFailure(overdue.source, errTimeout)
+	}
+}
+
+// recordTimeout keeps expired for handleLateChunk.
+func (d *downloader) recordTimeout(expired *download) {
+	d.onTimeout(expired.key)
+	d.expired = append(d.expired[max(len(d.expired)-maxExpiredDownloads+1, 0):], expiredDownload{expired.id, expired.source, expired.allowance})
+}
+
+// handleLateChunk takes a chunk after its timeout as a sign of a slow link, not of a silent source. Without more time,
+// the discarded chunks would keep the link too busy for any later one.
+func (d *downloader) handleLateChunk(sender *peer, chunk *chunkResponse) {
+	if index := slices.IndexFunc(d.expired, func(entry expiredDownload) bool { return entry.id == chunk.downloadID && entry.source == sender }); index >= 0 {
+		d.expired[index].allowance.addDoubling(d.config.Loop.GetMonotonicTime(), len(chunk.data))
+		d.expired = slices.Delete(d.expired, index, index+1)
+	}
+}
+
+type expiredDownload struct {
+	id        uint32
+	source    *peer
+	allowance *timeoutAllowance
+}
+
+// isActive reports whether started has neither finished nor been stopped.
+func (d *downloader) isActive(started *download) bool {
+	return started != nil && d.active[started.id] == started
 }

@@ -22,7 +22,7 @@ func isServedAfterRemoval(t *testing.T, faultyCount, heldCount int) (isServed bo
 	})
 	requestSnapshot := func(client *testNode) bool {
 		isServed = false
-		client.sendMessage(&peer{id: source.config.Self}, &chunkRequest{key: objectKey{kind: snapshotObject, index: uint64(source.getTip())}})
+		client.peers.sendMessage(&peer{id: source.config.Self}, &chunkRequest{key: objectKey{kind: snapshotObject, index: uint64(source.getTip())}})
 		cluster.RunFor(time.Second)
 		return isServed
 	}

@@ -17,7 +17,7 @@ func (s *Syncer) FetchBlock(ctx context.Context, height types.Height) (*store.Co
 	var fetched *store.Committed
 	result := make(chan error, 1)
 	s.config.Loop.Post(func() {
-		s.startFetch(height, func(committed *store.Committed, err error) {
+		s.backfill.startFetch(height, func(committed *store.Committed, err error) {
 			fetched = committed
 			result <- err
 		})
@@ -30,16 +30,16 @@ func (s *Syncer) FetchBlock(ctx context.Context, height types.Height) (*store.Co
 	}
 }
 
-func (s *Syncer) startFetch(height types.Height, done func(*store.Committed, error)) {
-	source := s.selectPeer((*peer).canDownload)
-	if source == nil || s.lacksOwnEpochProofs() {
-		s.config.Loop.PostAfter(minBackoff, func() { done(nil, errors.New("no peer is available")) })
+func (b *backfill) startFetch(height types.Height, done func(*store.Committed, error)) {
+	source := b.peers.selectPeer((*peer).canDownload)
+	if source == nil || b.local.lacksOwnEpochProofs() {
+		b.config.Loop.PostAfter(minBackoff, func() { done(nil, errors.New("no peer is available")) })
 		return
 	}
 	var active *download
 	var proven *provenBlock
-	active = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, largestBlockObjectBytes, func(chunks [][]byte) (err error) {
-		if proven, err = s.verifyBlockObject(chunks, height); err != nil {
+	active = b.downloads.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, largestBlockObjectBytes, func(chunks [][]byte) (err error) {
+		if proven, err = b.local.verifyBlockObject(chunks, height); err != nil {
 			return err
 		}
 		return proven.checkValidatorSet(&proven.commit.Header.Context)
@@ -48,13 +48,8 @@ func (s *Syncer) startFetch(height types.Height, done func(*store.Committed, err
 			done(nil, fmt.Errorf("peer %s did not supply height %d", source.id, height))
 			return
 		}
-		s.config.Loop.PostAfter(ratelimit.GetCost(active.objectBytes, s.config.BackfillBytesPerSecond), func() {
+		b.config.Loop.PostAfter(ratelimit.GetCost(active.objectBytes, b.config.BackfillBytesPerSecond), func() {
 			done(&store.Committed{Commit: proven.commit, Block: proven.block, Confirm: proven.confirm}, nil)
 		})
 	})
-}
-
-// FindBlockHash returns the hash of this node's block of height, also if it has never stored that block, or else the zero hash.
-func (s *Syncer) FindBlockHash(height types.Height) types.Hash {
-	return s.history.tree.FindBlockHash(height)
 }

@@ -22,6 +22,9 @@ const (
 	forkSearchInterval = 10 * time.Second
 )
 
+// forkDetector searches suspected peers for commits that conflict with this node's chain.
+type forkDetector struct{ *services }
+
 // forkSuspicion is a peer's pending search for the first cutoff at which its chain differs from this node's.
 type forkSuspicion struct {
 	// tip is the height that the peer had claimed. It is 0 if no search is pending.
@@ -45,16 +48,16 @@ type forkSearch struct {
 
 // suspectFork schedules a search after source has sent data that does not follow this node's chain. Data of another
 // branch fails under this node's validator sets exactly as forged data does, so only the search tells them apart.
-func (s *Syncer) suspectFork(source *peer, claimedTip types.Height) {
+func (f *forkDetector) suspectFork(source *peer, claimedTip types.Height) {
 	source.suspicion.tip = max(source.suspicion.tip, claimedTip)
-	s.advanceForkSearches()
+	f.advanceForkSearches()
 }
 
-func (s *Syncer) advanceForkSearches() {
-	now := s.config.Loop.GetMonotonicTime()
+func (f *forkDetector) advanceForkSearches() {
+	now := f.config.Loop.GetMonotonicTime()
 	var due []*peer
 	runningCount := 0
-	for _, entry := range s.peers.list {
+	for _, entry := range f.peers.list {
 		if suspicion := &entry.suspicion; suspicion.isRunning && now < suspicion.startTime+forkSearchSlotTime {
 			runningCount++
 		} else if !suspicion.isRunning && suspicion.tip > 0 && suspicion.startTime <= now {
@@ -62,24 +65,24 @@ func (s *Syncer) advanceForkSearches() {
 		}
 	}
 	for ; len(due) > 0 && runningCount < maxForkSearches; runningCount++ {
-		index := s.random.IntN(len(due))
-		own := s.config.LightClient.GetEpochProofs()
+		index := f.random.IntN(len(due))
+		own := f.config.LightClient.GetEpochProofs()
 		due[index].suspicion.isRunning, due[index].suspicion.startTime = true, now
-		s.probeCutoff(&forkSearch{source: due[index], own: own, high: len(own), stride: 1})
+		f.probeCutoff(&forkSearch{source: due[index], own: own, high: len(own), stride: 1})
 		due = slices.Delete(due, index, index+1)
 	}
 }
 
 // probeCutoff narrows search by one of the peer's cutoff headers. It verifies none: only the first that differs is signed
 // by a set that this node knows.
-func (s *Syncer) probeCutoff(search *forkSearch) {
+func (f *forkDetector) probeCutoff(search *forkSearch) {
 	if search.low == search.high {
-		s.fetchComparableCommit(search)
+		f.fetchComparableCommit(search)
 		return
 	}
 	epoch := max((search.low+search.high)/2, search.high-search.stride)
 	search.stride = min(2*search.stride, len(search.own))
-	s.startDownload(search.source, objectKey{kind: epochProofsObject, index: uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte, err error) {
+	f.downloads.startDownload(search.source, objectKey{kind: epochProofsObject, index: uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte, err error) {
 		var proof *types.EpochProof
 		if err == nil {
 			reader := codec.NewReader(slices.Concat(chunks...))
@@ -89,74 +92,74 @@ func (s *Syncer) probeCutoff(search *forkSearch) {
 		case errors.Is(err, errUnavailable):
 			search.high, search.foreign = epoch, nil
 		case err != nil:
-			s.finishForkSearch(search.source, err)
+			f.finishForkSearch(search.source, err)
 			return
 		case proof.Header == search.own[epoch].Header:
 			search.low = epoch + 1
 		default:
 			search.high, search.foreign = epoch, proof
 		}
-		s.probeCutoff(search)
+		f.probeCutoff(search)
 	})
 }
 
 // fetchComparableCommit reports the first cutoff that differs, if any, and then the peer's commit of the highest height
 // that both chains have under one validator set. Commits above the first difference differ in their context, which names
 // their signers.
-func (s *Syncer) fetchComparableCommit(search *forkSearch) {
+func (f *forkDetector) fetchComparableCommit(search *forkSearch) {
 	source := search.source
-	height := min(s.getTip(), source.suspicion.tip-1) // A peer serves a commit only with its successor.
+	height := min(f.local.getTip(), source.suspicion.tip-1) // A peer serves a commit only with its successor.
 	if proof := search.foreign; proof != nil {
-		s.reportPeerCommit(&proof.Header, proof.Commit)
+		f.reportPeerCommit(&proof.Header, proof.Commit)
 		height = min(height, search.own[search.high].Header.Context.Height+1)
 	}
 	if height == 0 {
-		s.finishForkSearch(source, nil)
+		f.finishForkSearch(source, nil)
 		return
 	}
-	s.startDownload(source, objectKey{kind: commitObject, index: uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte, err error) {
+	f.downloads.startDownload(source, objectKey{kind: commitObject, index: uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte, err error) {
 		var proof *commitProof
 		if err == nil {
 			proof, err = codec.Decode(slices.Concat(chunks...), readCommitProof)
 		}
 		if err == nil && proof.getHeight() == height {
-			if s.reportPeerCommit(&proof.commit.Header, proof.commit.Certificate); proof.successor != nil {
-				s.reportPeerStatement(source, *proof.successor)
+			if f.reportPeerCommit(&proof.commit.Header, proof.commit.Certificate); proof.successor != nil {
+				f.reportPeerStatement(source, *proof.successor)
 			}
 		}
-		s.finishForkSearch(source, err)
+		f.finishForkSearch(source, err)
 	})
 }
 
-func (s *Syncer) finishForkSearch(source *peer, err error) {
-	suspicion, now := source.suspicion, s.config.Loop.GetMonotonicTime()
+func (f *forkDetector) finishForkSearch(source *peer, err error) {
+	suspicion, now := source.suspicion, f.config.Loop.GetMonotonicTime()
 	source.suspicion = forkSuspicion{startTime: now + forkSearchInterval}
 	if errors.Is(err, errTimeout) && suspicion.attemptCount+1 < maxForkSearchAttempts {
 		source.suspicion = forkSuspicion{tip: suspicion.tip, attemptCount: suspicion.attemptCount + 1, startTime: now + forkSearchRetryDelay}
 	}
-	s.advanceForkSearches()
+	f.advanceForkSearches()
 }
 
 // compareLowerTip suspects a fork if claim, a peer's tip that is not above this node's, is for another block than the stored one.
-func (s *Syncer) compareLowerTip(source *peer, claim *types.SignedStatement) {
-	if source.suspicion.tip > 0 || source.suspicion.startTime > s.config.Loop.GetMonotonicTime() {
+func (f *forkDetector) compareLowerTip(source *peer, claim *types.SignedStatement) {
+	if source.suspicion.tip > 0 || source.suspicion.startTime > f.config.Loop.GetMonotonicTime() {
 		return
 	}
-	ownContext, isKnown := s.findContext(claim.Height + 1)
+	ownContext, isKnown := f.local.findContext(claim.Height + 1)
 	if isKnown && ownContext.ParentHash != types.HashBlock(claim.ContextHash, claim.ValueHash) {
-		s.reportPeerStatement(source, *claim)
-		s.suspectFork(source, claim.Height)
+		f.reportPeerStatement(source, *claim)
+		f.suspectFork(source, claim.Height)
 	}
 }
 
-func (s *Syncer) reportPeerCommit(header *types.Header, certificate types.Certificate) {
-	if s.config.OnPeerCommit != nil {
-		s.config.OnPeerCommit(&verify.CommitProof{Header: *header, Commit: certificate})
+func (f *forkDetector) reportPeerCommit(header *types.Header, certificate types.Certificate) {
+	if f.config.OnPeerCommit != nil {
+		f.config.OnPeerCommit(&verify.CommitProof{Header: *header, Commit: certificate})
 	}
 }
 
-func (s *Syncer) reportPeerStatement(source *peer, statement types.SignedStatement) {
-	if s.config.OnPeerStatement != nil {
-		s.config.OnPeerStatement(source.id, statement)
+func (f *forkDetector) reportPeerStatement(source *peer, statement types.SignedStatement) {
+	if f.config.OnPeerStatement != nil {
+		f.config.OnPeerStatement(source.id, statement)
 	}
 }

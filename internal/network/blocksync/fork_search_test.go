@@ -20,9 +20,9 @@ func TestSlowPeersDoNotHoldEveryForkSearchSlot(t *testing.T) {
 		return original
 	})
 	for _, other := range peers {
-		source := node.getPeer(other.config.Self)
+		source := node.peers.getPeer(other.config.Self)
 		source.timeoutCount = maxTimeoutDoublings
-		node.suspectFork(source, heightCount)
+		node.forks.suspectFork(source, heightCount)
 	}
 	cluster.waitUntil(5*time.Second, "the search of the only peer that answers", func() bool { return isCompared })
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
-	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -20,55 +19,55 @@ const (
 	maxArchivedHashes = 256
 )
 
-// historyState tracks the extension of the tree of block hashes to the tip. They come from the node's own commits, or else
+// historySync extends the tree of block hashes to the tip. They come from the node's own commits, or else
 // from peers or the archive.
-type historyState struct {
+type historySync struct {
+	*services
 	tree     *historytree.Tree
 	isActive bool
 	// isWaiting is set from a step without progress until the next timer.
 	isWaiting bool
 }
 
-func (s *Syncer) runHistoryTimer() {
-	s.config.Loop.PostAfter(historyRetryInterval, s.runHistoryTimer)
-	s.history.isWaiting = false
-	s.extendHistory(1)
+func (h *historySync) runHistoryTimer() {
+	h.config.Loop.PostAfter(historyRetryInterval, h.runHistoryTimer)
+	h.isWaiting = false
+	h.extendHistory(1)
 }
 
 // extendHistory starts a step if the tree is at least minLag heights below the tip.
-func (s *Syncer) extendHistory(minLag types.Height) {
-	state := &s.history
-	if state.isActive || state.isWaiting || state.tree.GetHeight()+minLag > s.getTip() {
+func (h *historySync) extendHistory(minLag types.Height) {
+	if h.isActive || h.isWaiting || h.tree.GetHeight()+minLag > h.local.getTip() {
 		return
 	}
-	state.isActive = true
+	h.isActive = true
 	var root historytree.Root
 	var hasProgress bool
 	var err error
-	s.config.Loop.RunInBackground(func() { root, hasProgress, err = s.appendOwnHashes(s.config.Store, maxStoredHashes) }, func() {
-		if err != nil || hasProgress || root.Height >= s.getTip() {
-			s.finishHistoryStep(hasProgress, err)
+	h.config.Loop.RunInBackground(func() { root, hasProgress, err = h.appendOwnHashes(h.config.Store, maxStoredHashes) }, func() {
+		if err != nil || hasProgress || root.Height >= h.local.getTip() {
+			h.finishHistoryStep(hasProgress, err)
 		} else {
-			s.fetchBlockHashes(root)
+			h.fetchBlockHashes(root)
 		}
 	})
 }
 
-func (s *Syncer) finishHistoryStep(hasProgress bool, err error) {
+func (h *historySync) finishHistoryStep(hasProgress bool, err error) {
 	if err != nil {
-		s.config.Logger.Warn("cannot extend the tree of block hashes", "error", err)
+		h.config.Logger.Warn("cannot extend the tree of block hashes", "error", err)
 	}
-	s.history.isActive, s.history.isWaiting = false, !hasProgress || err != nil
-	s.extendHistory(historyBatchHeights)
+	h.isActive, h.isWaiting = false, !hasProgress || err != nil
+	h.extendHistory(historyBatchHeights)
 }
 
 // appendOwnHashes extends the tree by up to maxCount commits of source, and returns its root before. It is safe for concurrent use.
-func (s *Syncer) appendOwnHashes(source interface {
+func (h *historySync) appendOwnHashes(source interface {
 	ReadCommit(types.Height) (*store.Commit, error)
 }, maxCount int,
 ) (root historytree.Root, hasProgress bool, err error) {
-	tip := s.config.Store.GetTip()
-	if root, err = s.history.tree.ReadRoot(tip); err != nil {
+	tip := h.config.Store.GetTip()
+	if root, err = h.tree.ReadRoot(tip); err != nil {
 		return root, false, err
 	}
 	var hashes []types.Hash
@@ -85,73 +84,68 @@ func (s *Syncer) appendOwnHashes(source interface {
 	if len(hashes) == 0 {
 		return root, false, nil
 	}
-	return root, true, s.history.tree.Append(earlier, hashes)
+	return root, true, h.tree.Append(earlier, hashes)
 }
 
 // fetchBlockHashes extends the tree from a peer, checked against a later context of this node, or else from the archive.
-func (s *Syncer) fetchBlockHashes(root historytree.Root) {
+func (h *historySync) fetchBlockHashes(root historytree.Root) {
 	readArchive := func() {
 		var hasProgress bool
 		var err error
-		s.config.Loop.RunInBackground(func() {
-			_, hasProgress, err = s.appendOwnHashes(s.config.Store.GetFullHistory(), maxArchivedHashes)
-		}, func() { s.finishHistoryStep(hasProgress, err) })
+		h.config.Loop.RunInBackground(func() {
+			_, hasProgress, err = h.appendOwnHashes(h.config.Store.GetFullHistory(), maxArchivedHashes)
+		}, func() { h.finishHistoryStep(hasProgress, err) })
 	}
-	source := s.selectPeer(func(candidate *peer) bool { return candidate.downloadCount == 0 })
+	source := h.peers.selectPeer(func(candidate *peer) bool { return candidate.downloadCount == 0 })
 	if source == nil {
 		readArchive()
 		return
 	}
 	// Peers are more likely to have reached the first context after the gap than the latest.
-	later, stored := historytree.GetRoot(&s.config.GetView().Context), s.config.Store.GetRanges()
+	later, stored := historytree.GetRoot(&h.config.GetView().Context), h.config.Store.GetRanges()
 	if index := slices.IndexFunc(stored, func(heights store.Range) bool { return heights.First > root.Height+1 }); index >= 0 {
-		if context, isKnown := s.findContext(stored[index].First); isKnown {
+		if context, isKnown := h.local.findContext(stored[index].First); isKnown {
 			later = historytree.GetRoot(&context)
 		}
 	}
-	s.fetchHistoryProof(source, root, later, func(hashes []types.Hash, err error) {
+	h.fetchHistoryProof(source, root, later, func(hashes []types.Hash, err error) {
 		if err != nil {
 			readArchive()
 			return
 		}
-		s.config.Loop.RunInBackground(func() { err = s.history.tree.Append(root, hashes) }, func() { s.finishHistoryStep(true, err) })
+		h.config.Loop.RunInBackground(func() { err = h.tree.Append(root, hashes) }, func() { h.finishHistoryStep(true, err) })
 	})
 }
 
 // fetchHistoryProof calls done with the first block hashes after earlier, if source proves that later extends it. A failure
 // does not count against source, because one of an earlier release never answers, and still serves blocks.
-func (s *Syncer) fetchHistoryProof(source *peer, earlier, later historytree.Root, done func([]types.Hash, error)) {
+func (h *historySync) fetchHistoryProof(source *peer, earlier, later historytree.Root, done func([]types.Hash, error)) {
 	key := objectKey{kind: historyProofObject, index: uint64(earlier.Height), lastHeight: later.Height}
-	s.startDownload(source, key, int64(historytree.MaxProofBytes), func(chunks [][]byte, err error) {
+	h.downloads.startDownload(source, key, int64(historytree.MaxProofBytes), func(chunks [][]byte, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		var hashes []types.Hash
-		s.config.Loop.RunInBackground(func() { hashes, err = historytree.VerifyProof(slices.Concat(chunks...), earlier, later) }, func() { done(hashes, err) })
+		h.config.Loop.RunInBackground(func() { hashes, err = historytree.VerifyProof(slices.Concat(chunks...), earlier, later) }, func() { done(hashes, err) })
 	})
 }
 
 // encodeHistoryProof returns the historyProofObject with key, or nil. It is safe for concurrent use.
-func (s *Syncer) encodeHistoryProof(key objectKey) []byte {
-	proof, err := readHistoryTree(s, key.lastHeight, func() ([]byte, error) { return s.history.tree.Prove(types.Height(key.index), key.lastHeight) })
+func (h *historySync) encodeHistoryProof(key objectKey) []byte {
+	proof, err := readHistoryTree(h, key.lastHeight, func() ([]byte, error) { return h.tree.Prove(types.Height(key.index), key.lastHeight) })
 	if err != nil {
-		s.config.Logger.Debug("cannot serve history proof", "error", err)
+		h.config.Logger.Debug("cannot serve history proof", "error", err)
 	}
 	return proof
 }
 
-// ProveHistory returns the proof of each of heights under the history root of contextHeight. It is safe for concurrent use.
-func (s *Syncer) ProveHistory(heights []types.Height, contextHeight types.Height) ([]*verify.HistoryProof, error) {
-	return readHistoryTree(s, contextHeight-1, func() ([]*verify.HistoryProof, error) { return s.history.tree.ProveBlocks(heights, contextHeight-1) })
-}
-
 // readHistoryTree calls prove, which needs the tree up to lastHeight. The tree may trail the tip by a few heights, or
 // prove may cut it at a torn write; it is then extended for a second call.
-func readHistoryTree[Proof any](s *Syncer, lastHeight types.Height, prove func() (Proof, error)) (Proof, error) {
+func readHistoryTree[Proof any](h *historySync, lastHeight types.Height, prove func() (Proof, error)) (Proof, error) {
 	proof, err := prove()
-	if height := s.history.tree.GetHeight(); height < lastHeight && lastHeight <= min(height+maxStoredHashes, s.config.Store.GetTip()) {
-		if _, _, err = s.appendOwnHashes(s.config.Store, maxStoredHashes); err == nil {
+	if height := h.tree.GetHeight(); height < lastHeight && lastHeight <= min(height+maxStoredHashes, h.config.Store.GetTip()) {
+		if _, _, err = h.appendOwnHashes(h.config.Store, maxStoredHashes); err == nil {
 			return prove()
 		}
 	}

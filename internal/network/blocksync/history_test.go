@@ -22,7 +22,7 @@ func (c *testCluster) withholdObjects(isWithheld func(objectKey) bool) {
 }
 
 func (n *testNode) isDownloadingSnapshot() bool {
-	for _, active := range n.downloads {
+	for _, active := range n.downloads.active {
 		if active.key.kind == snapshotObject {
 			return true
 		}
@@ -127,7 +127,7 @@ func TestNodeWithoutABlockInstallsASnapshotOfPeersThatIgnoreRequestsForProofs(t 
 func TestOfferThatIsNeverServedDelaysTheFirstBlockForABoundedTime(t *testing.T) {
 	cluster := startSnapshotCluster(t, 1, 10)
 	node := cluster.startNode(3, nil)
-	node.beginStateSync()
+	node.stateSync.beginStateSync()
 	cluster.waitUntil(maxCatchUpSuspension+2*time.Second, "the first block", func() bool { return node.getTip() > 0 })
 	cluster.waitUntil(10*time.Second, "catch-up beside a download that never ends", node.isAtTip)
 }

@@ -82,7 +82,7 @@ func checkPaddingSourceIsAvoided(t *testing.T, actionCount int) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, expectedBackoff - time.Second} {
 		cluster.RunFor(delay)
 		for index, source := range sources {
-			isAvoided := node.selectPeer(func(candidate *peer) bool { return candidate.id == source.config.Self }) == nil
+			isAvoided := node.peers.selectPeer(func(candidate *peer) bool { return candidate.id == source.config.Self }) == nil
 			if isAvoided != (index == paddingSource) {
 				t.Errorf("isAvoided is %t for source %d, %s after %d bytes of false effects from source %d", isAvoided, index, delay, len(padding), paddingSource)
 			}
@@ -105,7 +105,7 @@ func TestCatchUpKeepsASourceOfLargeAuthenticResults(t *testing.T) {
 	}
 	node := cluster.startNode(3, nil)
 	cluster.waitUntil(5*time.Second, "catch-up", node.isAtTip)
-	if cluster.RunFor(time.Second); node.selectPeer(func(candidate *peer) bool { return candidate.failureCount > 0 }) != nil || node.peers.ignoresDistanceUntil > 0 {
+	if cluster.RunFor(time.Second); node.peers.selectPeer(func(candidate *peer) bool { return candidate.failureCount > 0 }) != nil || node.peers.ignoresDistanceUntil > 0 {
 		t.Fatal("a failure is recorded for an honest source")
 	}
 }

@@ -23,8 +23,8 @@ func TestBackfillStoresNoHeightWhoseConfirmWouldBeFalseParticipationData(t *test
 		for name, order := range map[string][2]*store.Committed{"child first": {&child, &parent}, "parent first": {&parent, &child}} {
 			node := cluster.startNode(0, nil)
 			cluster.requireNoError(node.store.ResetTip(store.Commit{Header: types.Header{Context: types.Context{Height: 9}}}))
-			cluster.requireNoError(node.storeHistory(order[0]))
-			if err := node.storeHistory(order[1]); errors.Is(err, store.ErrConflict) != isFalse || (err == nil) == isFalse {
+			cluster.requireNoError(node.backfill.storeHistory(order[0]))
+			if err := node.backfill.storeHistory(order[1]); errors.Is(err, store.ErrConflict) != isFalse || (err == nil) == isFalse {
 				t.Errorf("%s, false participation %t: got error %v", name, isFalse, err)
 			}
 		}

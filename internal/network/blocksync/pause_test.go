@@ -23,7 +23,7 @@ func TestPauseAtTheStartOfADownloadEndsItOnlyInALaterTask(t *testing.T) {
 	server := cluster.startNode(0, nil)
 	client := cluster.startNode(1, func(config *Config) { config.Loop = &pausingLoop{Loop: config.Loop} })
 	callCount := 0
-	client.startDownload(client.getPeer(server.config.Self), objectKey{kind: blockObject, index: 1}, 1, func([][]byte, error) { callCount++ })
+	client.downloads.startDownload(client.peers.getPeer(server.config.Self), objectKey{kind: blockObject, index: 1}, 1, func([][]byte, error) { callCount++ })
 	if callCount > 0 {
 		t.Fatal("done ran before startDownload returned")
 	}

@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -73,6 +74,9 @@ type peer struct {
 
 // peerTable lists peers in the order of first contact, which keeps selection deterministic.
 type peerTable struct {
+	config *Config
+	random *rand.Rand
+
 	byID map[transport.PeerID]*peer
 	list []*peer
 	// validators is the set whose powers the peers hold.
@@ -83,70 +87,70 @@ type peerTable struct {
 
 // getPeer returns the entry for id, creating it if necessary. It is nil for this node itself, and
 // while the table is full of connected peers and validators.
-func (s *Syncer) getPeer(id transport.PeerID) *peer {
-	if known := s.peers.byID[id]; known != nil || id == s.config.Self {
+func (t *peerTable) getPeer(id transport.PeerID) *peer {
+	if known := t.byID[id]; known != nil || id == t.config.Self {
 		return known
 	}
-	if len(s.peers.list) >= maxPeers {
-		s.peers.list = slices.DeleteFunc(s.peers.list, func(entry *peer) bool {
-			isRemoved := entry.power == 0 && !s.config.Network.IsConnected(entry.id) && !slices.Contains(s.config.Peers, entry.id)
+	if len(t.list) >= maxPeers {
+		t.list = slices.DeleteFunc(t.list, func(entry *peer) bool {
+			isRemoved := entry.power == 0 && !t.config.Network.IsConnected(entry.id) && !slices.Contains(t.config.Peers, entry.id)
 			if isRemoved {
-				delete(s.peers.byID, entry.id)
+				delete(t.byID, entry.id)
 			}
 			return isRemoved
 		})
-		if len(s.peers.list) >= maxPeers {
+		if len(t.list) >= maxPeers {
 			return nil
 		}
 	}
 	created := &peer{id: id}
-	s.peers.byID[id], s.peers.list = created, append(s.peers.list, created)
+	t.byID[id], t.list = created, append(t.list, created)
 	return created
 }
 
 // refreshPeers adds the configured peers and the newest validator set that the light client knows.
-func (s *Syncer) refreshPeers() {
-	validators := s.config.LightClient.GetCheckpoint().Validators
-	if validators == s.peers.validators {
+func (t *peerTable) refreshPeers() {
+	validators := t.config.LightClient.GetCheckpoint().Validators
+	if validators == t.validators {
 		return
 	}
-	s.peers.validators = validators
-	for _, entry := range s.peers.list {
+	t.validators = validators
+	for _, entry := range t.list {
 		entry.power = 0
 	}
 	for index := range validators.GetCount() {
 		validator := validators.GetValidator(index)
-		if entry := s.getPeer(validator.NodeKey); entry != nil {
+		if entry := t.getPeer(validator.NodeKey); entry != nil {
 			entry.power = validator.Power
 		}
 	}
-	for _, id := range s.config.Peers {
-		s.getPeer(id)
+	for _, id := range t.config.Peers {
+		t.getPeer(id)
 	}
 }
 
 // selectPeer returns a random connected peer that is eligible and not in backoff, or nil. Selection is
 // weighted by power, so that faulty validators get a minority of the requests however many they are, and by nearness.
 // The peers without power together weigh a tenth of the validator set.
-func (s *Syncer) selectPeer(isEligible func(*peer) bool) *peer {
-	s.refreshPeers()
-	now := s.config.Loop.GetMonotonicTime()
-	defaultWeight := 1 + s.peers.validators.GetTotalPower()/types.Power(10*max(1, len(s.peers.list)))
+func (t *peerTable) selectPeer(isEligible func(*peer) bool) *peer {
+	t.refreshPeers()
+	now := t.config.Loop.GetMonotonicTime()
+	defaultWeight := 1 + t.validators.GetTotalPower()/types.Power(10*max(1, len(t.list)))
 	var selected *peer
 	var totalWeight types.Power
-	for _, candidate := range s.peers.list {
+	for _, candidate := range t.list {
 		if candidate.backoffEnd > now || !isEligible(candidate) {
 			continue
 		}
-		roundTrip, isConnected := s.config.Network.GetRoundTrip(candidate.id)
+		roundTrip, isConnected := t.config.Network.GetRoundTrip(candidate.id)
 		if !isConnected {
 			continue
 		}
 		weight := max(candidate.power, defaultWeight) << distanceWeightBits
-		if now >= s.peers.ignoresDistanceUntil {
+		if now >= t.ignoresDistanceUntil {
 			weight = max(weight/types.Power(max(roundTrip/nearRoundTrip, 1)), 1)
 		}
-		if totalWeight += weight; types.Power(s.random.Uint64N(uint64(totalWeight))) < weight {
+		if totalWeight += weight; types.Power(t.random.Uint64N(uint64(totalWeight))) < weight {
 			selected = candidate
 		}
 	}
@@ -155,23 +159,27 @@ func (s *Syncer) selectPeer(isEligible func(*peer) bool) *peer {
 
 // recordFailure puts source in backoff. An error other than errTimeout and errUnavailable means that
 // its data was invalid.
-func (s *Syncer) recordFailure(source *peer, err error) {
-	now := s.config.Loop.GetMonotonicTime()
+func (t *peerTable) recordFailure(source *peer, err error) {
+	now := t.config.Loop.GetMonotonicTime()
 	backoff := invalidDataBackoff
 	if errors.Is(err, errTimeout) || errors.Is(err, errUnavailable) {
 		backoff = min(maxBackoff, minBackoff<<min(source.failureCount, 8))
-		s.config.Logger.Debug("sync request failed", "peer", source.id, "error", err)
+		t.config.Logger.Debug("sync request failed", "peer", source.id, "error", err)
 	} else {
-		s.config.Logger.Warn("peer sent invalid sync data", "peer", source.id, "error", err)
+		t.config.Logger.Warn("peer sent invalid sync data", "peer", source.id, "error", err)
 	}
 	if !errors.Is(err, errUnavailable) || source.failureCount > 0 {
-		s.peers.ignoresDistanceUntil = now + nearFailurePeriod
+		t.ignoresDistanceUntil = now + nearFailurePeriod
 	}
 	source.failureCount++
 	source.backoffEnd = max(source.backoffEnd, now+backoff)
 }
 
 // admitMessage bounds the small requests of one peer to 1,000 a second.
-func (s *Syncer) admitMessage(sender *peer) bool {
-	return sender.messageBudget.TrySpend(s.config.Loop.GetMonotonicTime(), time.Millisecond, 100*time.Millisecond)
+func (t *peerTable) admitMessage(sender *peer) bool {
+	return sender.messageBudget.TrySpend(t.config.Loop.GetMonotonicTime(), time.Millisecond, 100*time.Millisecond)
+}
+
+func (t *peerTable) sendMessage(recipient *peer, outgoing message) {
+	t.config.Network.Send(recipient.id, transport.Sync, encodeMessage(outgoing))
 }

@@ -82,15 +82,15 @@ func (p *commitProof) checkValidatorSet(context *types.Context) error {
 	return nil
 }
 
-func (s *Syncer) verifyCertificate(certificate types.SignedStatement, validators *types.ValidatorSet) error {
-	return certificate.VerifyQuorum(s.config.Scheme, s.chainID, validators)
+func (c *localChain) verifyCertificate(certificate types.SignedStatement, validators *types.ValidatorSet) error {
+	return certificate.VerifyQuorum(c.config.Scheme, c.chainID, validators)
 }
 
 var errInvalidCertificate = errors.New("a certificate does not hold under this node's validator set")
 
 // verifyCommitProof checks the commit certificate of height, and the other certificates if present.
 // The next context is authenticated only if there is a confirm or a successor; the results never are.
-func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) error {
+func (c *localChain) verifyCommitProof(proof *commitProof, height types.Height) error {
 	if proof.getHeight() != height {
 		return fmt.Errorf("commit has height %d, expected %d", proof.getHeight(), height)
 	}
@@ -98,7 +98,7 @@ func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) erro
 	if nextContext.Height != height+1 || nextContext.ParentHash != header.GetHash() {
 		return fmt.Errorf("next context does not follow the header of height %d", height)
 	}
-	validators, err := s.config.LightClient.GetValidators(height)
+	validators, err := c.config.LightClient.GetValidators(height)
 	if err != nil {
 		return err
 	}
@@ -115,11 +115,11 @@ func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) erro
 	}
 	for _, certificate := range certificates {
 		if certificate.Height != height {
-			if validators, err = s.config.LightClient.GetValidators(certificate.Height); err != nil {
+			if validators, err = c.config.LightClient.GetValidators(certificate.Height); err != nil {
 				return err
 			}
 		}
-		if err := s.verifyCertificate(certificate, validators); err != nil {
+		if err := c.verifyCertificate(certificate, validators); err != nil {
 			return fmt.Errorf("%w: %w", errInvalidCertificate, err)
 		}
 	}
@@ -127,10 +127,10 @@ func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) erro
 }
 
 // verifyBlockObject decodes the blockObject of height and checks its certificates.
-func (s *Syncer) verifyBlockObject(chunks [][]byte, height types.Height) (*provenBlock, error) {
+func (c *localChain) verifyBlockObject(chunks [][]byte, height types.Height) (*provenBlock, error) {
 	proven, err := codec.Decode(slices.Concat(chunks...), readProvenBlock)
 	if err != nil {
 		return nil, err
 	}
-	return proven, s.verifyCommitProof(proven.commitProof, height)
+	return proven, c.verifyCommitProof(proven.commitProof, height)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -25,28 +24,31 @@ const (
 	maxCachedBytes   = 32 << 20
 )
 
-type serverState struct {
+// server answers the status and chunk requests of peers, within the serving budgets.
+type server struct {
+	*services
+	history     *historySync
+	leases      snapshotLeases
+	subscribers subscriberList
 	totalBudget ratelimit.Bucket
 	cache       objectCache
 	// status is the response for the current tip.
-	status         *statusResponse
-	snapshots      []*servedSnapshot
-	snapshotLeases map[transport.PeerID]*snapshotLease
+	status *statusResponse
 }
 
-func (s *Syncer) handleStatusRequest(client *peer, request *statusRequest) {
-	if !s.admitMessage(client) {
+func (s *server) handleStatusRequest(client *peer, request *statusRequest) {
+	if !s.peers.admitMessage(client) {
 		return
 	}
-	if request.isSubscription && !s.addSubscriber(client) {
+	if request.isSubscription && !s.subscribers.addSubscriber(client) {
 		return
 	}
-	s.sendMessage(client, s.getStatus())
+	s.peers.sendMessage(client, s.getStatus())
 }
 
-func (s *Syncer) getStatus() *statusResponse {
+func (s *server) getStatus() *statusResponse {
 	tip := s.config.Store.GetTip()
-	if cached := s.server.status; cached != nil && cached.tipCommit != nil && cached.tipCommit.Height == tip {
+	if cached := s.status; cached != nil && cached.tipCommit != nil && cached.tipCommit.Height == tip {
 		return cached
 	}
 	status := &statusResponse{tipCommit: s.readCommitCertificate(tip)}
@@ -57,13 +59,13 @@ func (s *Syncer) getStatus() *statusResponse {
 			status.snapshotHeight, status.snapshotBytes = heights[count-1], size
 		}
 	}
-	s.server.status = status
+	s.status = status
 	return status
 }
 
 // readCommitCertificate returns the commit certificate of height, or nil if it cannot be read. The
 // loop calls it only for the tip, which is never in the archive alone.
-func (s *Syncer) readCommitCertificate(height types.Height) *types.SignedStatement {
+func (s *server) readCommitCertificate(height types.Height) *types.SignedStatement {
 	commit, err := s.config.Store.GetFullHistory().ReadCommit(height)
 	if err != nil {
 		return nil
@@ -77,7 +79,7 @@ type requestQueue struct {
 	isBeingServed bool
 }
 
-func (s *Syncer) handleChunkRequest(client *peer, request *chunkRequest) {
+func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
 	queue := &client.requestQueue
 	if s.needsArchive(request.key) {
 		queue = &client.archiveQueue
@@ -91,13 +93,13 @@ func (s *Syncer) handleChunkRequest(client *peer, request *chunkRequest) {
 	}
 }
 
-func (s *Syncer) needsArchive(key objectKey) bool {
+func (s *server) needsArchive(key objectKey) bool {
 	return (key.kind == blockObject || key.kind == commitObject) && types.Height(key.index) <= s.config.Store.GetPrunedHeight()
 }
 
 // serveNextRequest serves the requests of a client's queue one at a time. A client that has overdrawn its own or
 // the total budget waits for its turn, so that clients share the total rate equally.
-func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
+func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 	if queue.isBeingServed = len(queue.requests) > 0; !queue.isBeingServed {
 		return
 	}
@@ -107,14 +109,14 @@ func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
 	var readBytes int64
 	var retained *vfs.Reader
 	if request.key.kind == snapshotObject {
-		retained = s.retainSnapshot(client.id, types.Height(request.key.index))
+		retained = s.leases.retainSnapshot(client.id, types.Height(request.key.index))
 	}
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request, retained) }, func() {
-		s.sendMessage(client, response)
+		s.peers.sendMessage(client, response)
 		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
 		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
-		s.server.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
-		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.server.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
+		s.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
+		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })
 		} else {
 			s.serveNextRequest(client, queue)
@@ -124,7 +126,7 @@ func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
 
 // readChunk returns the response to request, and the number of bytes to charge for it, which includes
 // a share of the whole object if that had to be read. retained is the requested snapshot, or nil.
-func (s *Syncer) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkResponse, int64) {
+func (s *server) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkResponse, int64) {
 	response := &chunkResponse{downloadID: request.downloadID, chunkIndex: request.chunkIndex}
 	offset := int64(request.chunkIndex) * chunkBytes
 	if request.key.kind == snapshotObject {
@@ -135,12 +137,12 @@ func (s *Syncer) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkR
 		}
 		return response, int64(len(response.data))
 	}
-	object, readBytes := s.server.cache.getObject(request.key), int64(0)
+	object, readBytes := s.cache.getObject(request.key), int64(0)
 	if object == nil {
 		object = s.encodeObject(request.key)
 		readBytes = int64(len(object))
 		if len(object) > chunkBytes {
-			s.server.cache.addObject(request.key, object)
+			s.cache.addObject(request.key, object)
 		}
 	}
 	if size := int64(len(object)); offset < size {
@@ -151,7 +153,7 @@ func (s *Syncer) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkR
 }
 
 // readSnapshotChunk returns up to maxBytes from offset, and the size of the snapshot. It opens that of height if snapshot is nil.
-func (s *Syncer) readSnapshotChunk(height types.Height, snapshot *vfs.Reader, offset, maxBytes int64) (data []byte, size int64, err error) {
+func (s *server) readSnapshotChunk(height types.Height, snapshot *vfs.Reader, offset, maxBytes int64) (data []byte, size int64, err error) {
 	if snapshot == nil {
 		if snapshot, err = s.config.Store.OpenSnapshot(height); err != nil {
 			return nil, 0, err
@@ -167,7 +169,7 @@ func (s *Syncer) readSnapshotChunk(height types.Height, snapshot *vfs.Reader, of
 }
 
 // encodeObject returns the object with key, or nil if this node cannot provide it.
-func (s *Syncer) encodeObject(key objectKey) []byte {
+func (s *server) encodeObject(key objectKey) []byte {
 	height := types.Height(key.index)
 	switch key.kind {
 	case blockObject:
@@ -182,9 +184,9 @@ func (s *Syncer) encodeObject(key objectKey) []byte {
 			}
 		}
 	case epochProofsObject:
-		return s.encodeEpochProofs(key.index)
+		return s.local.encodeEpochProofs(key.index)
 	case historyProofObject:
-		return s.encodeHistoryProof(key)
+		return s.history.encodeHistoryProof(key)
 	case snapshotObject:
 	}
 	return nil
@@ -219,5 +221,11 @@ func (c *objectCache) addObject(key objectKey, data []byte) {
 	for len(c.entries) > maxCachedObjects || (c.byteCount > maxCachedBytes && len(c.entries) > maxPeerDownloads) {
 		c.byteCount -= len(c.entries[0].data)
 		c.entries = slices.Delete(c.entries, 0, 1)
+	}
+}
+
+func (s *server) announceTip() {
+	if s.subscribers.hasSubscribers() {
+		s.subscribers.sendToSubscribers(s.getStatus())
 	}
 }

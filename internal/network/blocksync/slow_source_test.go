@@ -42,7 +42,7 @@ func TestSourceWithTheLongestAllowanceHoldsNoCatchUp(t *testing.T) {
 		nodes[0].ReportPeerTip(source.config.Self, heightCount)
 	}
 	for _, faulty := range nodes[2:] {
-		nodes[0].getPeer(faulty.config.Self).timeoutCount = maxTimeoutDoublings
+		nodes[0].peers.getPeer(faulty.config.Self).timeoutCount = maxTimeoutDoublings
 	}
 	cluster.waitUntil(10*time.Second, "catch-up", nodes[0].isAtTip)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -28,8 +29,15 @@ const (
 
 var errUnprovenTip = errors.New("the snapshot is not proved to extend this node's chain")
 
-// stateSyncState tracks the download of a snapshot.
-type stateSyncState struct {
+// stateSync selects, downloads and installs a snapshot.
+type stateSync struct {
+	*services
+	catchUp *catchUp
+	history *historySync
+	forks   *forkDetector
+
+	// unprovenHeight is that of the last snapshot that was not shown to extend the tip, or 0 after one that was.
+	unprovenHeight    atomic.Uint64
 	isActive          bool
 	hasFailed         bool
 	collectionEndTime time.Duration
@@ -45,56 +53,55 @@ type stateSyncState struct {
 
 // isCatchUpSuspended leaves the processor and the network to a snapshot, which will replace the state. One
 // block is still applied, because it shows a fork. After a failure, no further offer can stall catch-up.
-func (s *Syncer) isCatchUpSuspended() bool {
-	state := &s.stateSync
-	if s.getTip() == 0 {
+func (s *stateSync) isCatchUpSuspended() bool {
+	if s.local.getTip() == 0 {
 		return s.isWaitingForFirstSnapshot()
 	}
-	return state.isActive && !state.hasFailed && s.getTip() > state.startTip && s.config.Loop.GetMonotonicTime() < state.startTime+maxCatchUpSuspension
+	return s.isActive && !s.hasFailed && s.local.getTip() > s.startTip && s.config.Loop.GetMonotonicTime() < s.startTime+maxCatchUpSuspension
 }
 
 // isWaitingForFirstSnapshot keeps a node without a block from applying one while a snapshot is on offer. With that block it
 // would need a history proof, which a peer of an earlier release never gives.
-func (s *Syncer) isWaitingForFirstSnapshot() bool {
-	state, now := &s.stateSync, s.config.Loop.GetMonotonicTime()
-	hasOffer := state.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.config.StateSyncLag })
+func (s *stateSync) isWaitingForFirstSnapshot() bool {
+	now := s.config.Loop.GetMonotonicTime()
+	hasOffer := s.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.config.StateSyncLag })
 	// Until the epoch proofs have given a target, there is no block to wait with.
-	if hasOffer && state.firstWaitEndTime == 0 && s.GetTarget() > 0 {
-		state.firstWaitEndTime = now + maxCatchUpSuspension
+	if hasOffer && s.firstWaitEndTime == 0 && s.local.getTarget() > 0 {
+		s.firstWaitEndTime = now + maxCatchUpSuspension
 	}
-	return hasOffer && !state.hasFailed && now < state.firstWaitEndTime
+	return hasOffer && !s.hasFailed && now < s.firstWaitEndTime
 }
 
-func (s *Syncer) beginStateSync() {
-	s.stateSync.isActive, s.stateSync.startTip, s.stateSync.startTime = true, s.getTip(), s.config.Loop.GetMonotonicTime()
+func (s *stateSync) beginStateSync() {
+	s.isActive, s.startTip, s.startTime = true, s.local.getTip(), s.config.Loop.GetMonotonicTime()
 }
 
-func (s *Syncer) collectSnapshotOffers() {
-	s.stateSync.collectionEndTime = s.config.Loop.GetMonotonicTime() + s.config.OfferCollectionTime
+func (s *stateSync) collectSnapshotOffers() {
+	s.collectionEndTime = s.config.Loop.GetMonotonicTime() + s.config.OfferCollectionTime
 	s.config.Loop.PostAfter(s.config.OfferCollectionTime, s.advanceSync)
 }
 
-func (s *Syncer) getMinSnapshotHeight() types.Height {
+func (s *stateSync) getMinSnapshotHeight() types.Height {
 	if s.catchUp.failureCount >= maxBlockFailures {
-		return s.getTip() + 1
+		return s.local.getTip() + 1
 	}
 	// Another snapshot would leave the node downloadLag behind again, so blocks go first unless the lag has grown well beyond that.
-	return s.getTip() + s.config.StateSyncLag + 2*s.stateSync.downloadLag
+	return s.local.getTip() + s.config.StateSyncLag + 2*s.downloadLag
 }
 
 // lacksEpochProofOfSnapshot reports whether source's snapshot is at or above a cutoff whose proof the light client
 // lacks. The node would never execute that block, so it could verify nothing of the next epoch.
-func (s *Syncer) lacksEpochProofOfSnapshot(source *peer) bool {
+func (s *stateSync) lacksEpochProofOfSnapshot(source *peer) bool {
 	return source.snapshotHeight >= s.config.Genesis.Parameters.EpochLength.GetCutoffHeight(s.config.LightClient.GetLastEpoch())
 }
 
-func (s *Syncer) advanceStateSync() {
-	if tip := s.getTip(); tip > s.stateSync.downloadEndHeight && s.GetTarget() <= tip {
-		s.stateSync.downloadLag = 0
+func (s *stateSync) advanceStateSync() {
+	if tip := s.local.getTip(); tip > s.downloadEndHeight && s.local.getTarget() <= tip {
+		s.downloadLag = 0
 	}
 	minHeight := s.getMinSnapshotHeight()
-	if s.stateSync.isActive || s.catchUp.hasRefusedBlock || s.GetTarget() < minHeight ||
-		s.config.Loop.GetMonotonicTime() < s.stateSync.collectionEndTime {
+	if s.isActive || s.catchUp.hasRefusedBlock || s.local.getTarget() < minHeight ||
+		s.config.Loop.GetMonotonicTime() < s.collectionEndTime {
 		return
 	}
 	if source := s.selectSnapshotSource(minHeight); source != nil {
@@ -105,15 +112,15 @@ func (s *Syncer) advanceStateSync() {
 
 // selectSnapshotSource prefers a recent snapshot. Faulty peers can always claim the most recent one,
 // so after a failure the choice is by power alone.
-func (s *Syncer) selectSnapshotSource(minHeight types.Height) *peer {
+func (s *stateSync) selectSnapshotSource(minHeight types.Height) *peer {
 	maxBytes, sampleCount := s.getMaxSnapshotBytes(), snapshotSampleCount
-	if s.stateSync.hasFailed {
+	if s.hasFailed {
 		sampleCount = 1
 	}
 	var best *peer
 	for range sampleCount {
-		sample := s.selectPeer(func(candidate *peer) bool {
-			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.GetTarget() && candidate.snapshotBytes <= maxBytes &&
+		sample := s.peers.selectPeer(func(candidate *peer) bool {
+			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.local.getTarget() && candidate.snapshotBytes <= maxBytes &&
 				!s.lacksEpochProofOfSnapshot(candidate) && candidate.proofRetryTime <= s.config.Loop.GetMonotonicTime()
 		})
 		if sample == nil {
@@ -128,7 +135,7 @@ func (s *Syncer) selectSnapshotSource(minHeight types.Height) *peer {
 
 // getMaxSnapshotBytes bounds the memory that a false offer can fill, by the median size among the
 // offers, weighted by power.
-func (s *Syncer) getMaxSnapshotBytes() int64 {
+func (s *stateSync) getMaxSnapshotBytes() int64 {
 	const slackBytes = 64 << 20
 	var offers []*peer
 	var totalWeight, weight types.Power
@@ -146,16 +153,16 @@ func (s *Syncer) getMaxSnapshotBytes() int64 {
 	return s.config.MaxSnapshotBytes
 }
 
-func (s *Syncer) fetchSnapshotCommit(source *peer, height types.Height, snapshotBytes int64) {
+func (s *stateSync) fetchSnapshotCommit(source *peer, height types.Height, snapshotBytes int64) {
 	var proof *commitProof
-	s.fetchVerified(source, objectKey{kind: commitObject, index: uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte) (err error) {
+	s.downloads.fetchVerified(source, objectKey{kind: commitObject, index: uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte) (err error) {
 		if proof, err = codec.Decode(slices.Concat(chunks...), readCommitProof); err != nil {
 			return err
 		}
 		if len(proof.commit.Results) > 0 || (proof.confirm == nil && proof.successor == nil) {
 			return errors.New("commit has results, or no certificate for its next context")
 		}
-		if err := s.verifyCommitProof(proof, height); err != nil {
+		if err := s.local.verifyCommitProof(proof, height); err != nil {
 			return err
 		}
 		return proof.checkValidatorSet(&proof.commit.Header.Context)
@@ -189,37 +196,37 @@ func (a ancestry) checkTip(context *types.Context) error {
 
 // proveAncestry calls proceed if source proves that the snapshot of proof extends the tip, and otherwise ends the state sync.
 // A quorum can certify the snapshot of another branch, so the certificate alone does not show that.
-func (s *Syncer) proveAncestry(source *peer, proof *commitProof, proceed func(ancestry)) {
+func (s *stateSync) proveAncestry(source *peer, proof *commitProof, proceed func(ancestry)) {
 	own := historytree.GetRoot(&s.config.GetView().Context)
 	if own.Height >= proof.getHeight() {
 		s.finishStateSync(source, true)
 		return
 	}
-	s.fetchHistoryProof(source, own, historytree.GetRoot(&proof.commit.NextContext), func(hashes []types.Hash, err error) {
+	s.history.fetchHistoryProof(source, own, historytree.GetRoot(&proof.commit.NextContext), func(hashes []types.Hash, err error) {
 		// Every chain extends the genesis. The hashes then only cover the blocks that arrive during the download.
-		if err == nil || s.getTip() == 0 {
+		if err == nil || s.local.getTip() == 0 {
 			s.unprovenHeight.Store(0)
 			proceed(ancestry{provenTip: own.Height, hashes: hashes})
 			return
 		}
-		if !s.LacksHistoryProof() {
+		if !s.lacksHistoryProof() {
 			s.config.Logger.Warn("fetching blocks, because a snapshot is not proved to extend this node's chain", "height", proof.getHeight(), "peer", source.id, "error", err)
 		}
 		s.unprovenHeight.Store(uint64(proof.getHeight()))
 		source.proofRetryTime = s.config.Loop.GetMonotonicTime() + proofRetryInterval
-		s.suspectFork(source, proof.getHeight())
+		s.forks.suspectFork(source, proof.getHeight())
 		s.finishStateSync(source, false)
 	})
 }
 
-func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes int64, ancestors ancestry) {
+func (s *stateSync) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes int64, ancestors ancestry) {
 	var state *chain.State
-	s.fetchVerified(source, objectKey{kind: snapshotObject, index: uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
+	s.downloads.fetchVerified(source, objectKey{kind: snapshotObject, index: uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
 		// net.Buffers reads the chunks without joining them, and releases each one once it is read.
 		state, err = chain.RestoreState(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme, proof.commit.NextContext)
 		return err
 	}, func(isValid bool) {
-		if !isValid || proof.getHeight() <= s.getTip() || s.catchUp.hasRefusedBlock {
+		if !isValid || proof.getHeight() <= s.local.getTip() || s.catchUp.hasRefusedBlock {
 			s.finishStateSync(source, isValid)
 			return
 		}
@@ -233,22 +240,26 @@ func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes i
 	})
 }
 
-func (s *Syncer) installSnapshot(source *peer, state *chain.State, proof *commitProof, ancestors ancestry) {
+func (s *stateSync) installSnapshot(source *peer, state *chain.State, proof *commitProof, ancestors ancestry) {
 	s.config.InstallSnapshot(state, proof.commit, ancestors.checkTip, func(err error) {
 		s.config.Loop.Post(func() {
 			if err != nil {
 				s.config.Logger.Warn("cannot install snapshot", "height", proof.getHeight(), "error", err)
 			} else {
-				elapsed := s.config.Loop.GetMonotonicTime() - s.stateSync.startTime
-				s.stateSync.downloadLag = types.Height(elapsed / s.config.GetView().Parameters.GetBlockInterval())
-				s.stateSync.downloadEndHeight = proof.getHeight() + s.stateSync.downloadLag
+				elapsed := s.config.Loop.GetMonotonicTime() - s.startTime
+				s.downloadLag = types.Height(elapsed / s.config.GetView().Parameters.GetBlockInterval())
+				s.downloadEndHeight = proof.getHeight() + s.downloadLag
 			}
 			s.finishStateSync(source, err == nil)
 		})
 	})
 }
 
-func (s *Syncer) finishStateSync(source *peer, isSuccessful bool) {
-	s.stateSync.isActive, s.stateSync.hasFailed, source.snapshotHeight = false, !isSuccessful, 0
+func (s *stateSync) finishStateSync(source *peer, isSuccessful bool) {
+	s.isActive, s.hasFailed, source.snapshotHeight = false, !isSuccessful, 0
 	s.advanceSync()
+}
+
+func (s *stateSync) lacksHistoryProof() bool {
+	return types.Height(s.unprovenHeight.Load()) > s.local.getTip()
 }

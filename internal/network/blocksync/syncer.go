@@ -8,9 +8,9 @@ package blocksync
 
 import (
 	"cmp"
+	"io"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
@@ -92,27 +92,30 @@ type Config struct {
 	BackfillBytesPerSecond int64
 }
 
-// Syncer is the synchronization service of one node. Its exported methods are thread-safe.
-type Syncer struct {
-	config  Config
-	chainID types.Hash
-	random  *rand.Rand
-	// target is the highest height for which a commit certificate was verified.
-	target atomic.Uint64
-	// unprovenHeight is that of the last snapshot that was not shown to extend the tip, or 0 after one that was.
-	unprovenHeight atomic.Uint64
+// services is what the components of a Syncer share. Only local may be used off the loop.
+type services struct {
+	config    *Config
+	random    *rand.Rand
+	local     *localChain
+	peers     *peerTable
+	downloads *downloader
+	// advanceSync starts whatever downloads the known tips call for. It is idempotent.
+	advanceSync func()
+}
 
-	peers        peerTable
-	discovery    discoveryState
-	catchUp      catchUpState
-	stateSync    stateSyncState
-	backfill     backfillState
-	history      historyState
-	server       serverState
-	barrier      barrierState
-	subscription subscriptionState
-	downloads    map[uint32]*download
-	lastDownload uint32
+// Syncer is the synchronization service of one node. It routes events to its components. Its exported methods are thread-safe.
+type Syncer struct {
+	*services
+	discovery    *tipDiscovery
+	epochs       *epochSync
+	catchUp      *catchUp
+	stateSync    *stateSync
+	backfill     *backfill
+	history      *historySync
+	forks        *forkDetector
+	server       *server
+	barrier      *readBarrier
+	subscription *subscription
 }
 
 // New returns a syncer that serves peers at once, and synchronizes after Start. Zero limits take
@@ -128,22 +131,41 @@ func New(config Config) *Syncer {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	random := rand.New(rand.NewPCG(config.Seed, 0)) //nolint:gosec // Nonces need uniqueness only: links are authenticated.
-	return &Syncer{
-		config: config, chainID: config.GetView().ChainID, random: random,
-		peers:     peerTable{byID: map[transport.PeerID]*peer{}},
-		server:    serverState{snapshotLeases: map[transport.PeerID]*snapshotLease{}},
-		catchUp:   catchUpState{slots: map[types.Height]*blockSlot{}},
-		history:   historyState{tree: historytree.New(config.Store.GetSideFile(historyTreeFileName))},
-		downloads: map[uint32]*download{}, lastDownload: random.Uint32(),
+	peers := &peerTable{config: &config, random: random, byID: map[transport.PeerID]*peer{}}
+	return newComponents(&services{
+		config: &config, random: random, local: &localChain{config: &config, chainID: config.GetView().ChainID}, peers: peers,
+		downloads: &downloader{config: &config, peers: peers, active: map[uint32]*download{}, lastID: random.Uint32()},
+	})
+}
+
+func newComponents(shared *services) *Syncer {
+	s := &Syncer{services: shared, forks: &forkDetector{shared}, subscription: &subscription{services: shared}, backfill: &backfill{services: shared}}
+	s.history = &historySync{services: shared, tree: historytree.New(s.config.Store.GetSideFile(historyTreeFileName))}
+	s.catchUp = &catchUp{services: shared, forks: s.forks, subscription: s.subscription, slots: map[types.Height]*blockSlot{}}
+	s.stateSync = &stateSync{services: shared, catchUp: s.catchUp, history: s.history, forks: s.forks}
+	s.discovery = &tipDiscovery{services: shared, forks: s.forks, stateSync: s.stateSync}
+	s.epochs = &epochSync{services: shared, discovery: s.discovery, stateSync: s.stateSync, forks: s.forks}
+	s.barrier = &readBarrier{services: shared, discovery: s.discovery}
+	s.server = &server{
+		services: shared, history: s.history, subscribers: subscriberList{config: s.config},
+		leases: snapshotLeases{config: s.config, byClient: map[transport.PeerID]*snapshotLease{}},
 	}
+	s.catchUp.isSuspended, s.downloads.onTimeout = s.stateSync.isCatchUpSuspended, s.catchUp.handleTimeout
+	s.downloads.onInvalidCertificate = func(source *peer) { s.forks.suspectFork(source, source.claimedTip) }
+	s.advanceSync = func() {
+		s.epochs.advanceEpochProofs()
+		s.stateSync.advanceStateSync()
+		s.catchUp.advanceCatchUp()
+	}
+	return s
 }
 
 // Start begins to look for peers that are ahead and for missing history.
 func (s *Syncer) Start() {
 	s.config.Loop.Post(func() {
 		s.runProbeTimer()
-		s.runHistoryTimer()
-		s.scheduleBackfill(backfillRetryInterval)
+		s.history.runHistoryTimer()
+		s.backfill.scheduleBackfill(backfillRetryInterval)
 	})
 }
 
@@ -155,7 +177,7 @@ func (s *Syncer) HandleMessage(peerID transport.PeerID, payload []byte) {
 		return
 	}
 	s.config.Loop.TryPost(func() {
-		if sender := s.getPeer(peerID); sender != nil {
+		if sender := s.peers.getPeer(peerID); sender != nil {
 			s.dispatchMessage(sender, decoded)
 		}
 	})
@@ -164,19 +186,19 @@ func (s *Syncer) HandleMessage(peerID transport.PeerID, payload []byte) {
 func (s *Syncer) dispatchMessage(sender *peer, decoded message) {
 	switch typed := decoded.(type) {
 	case *statusRequest:
-		s.handleStatusRequest(sender, typed)
+		s.server.handleStatusRequest(sender, typed)
 	case *statusResponse:
-		s.handleStatus(sender, typed)
+		s.discovery.handleStatus(sender, typed)
 	case *chunkRequest:
-		s.handleChunkRequest(sender, typed)
+		s.server.handleChunkRequest(sender, typed)
 	case *chunkResponse:
-		s.handleChunk(sender, typed)
+		s.downloads.handleChunk(sender, typed)
 	case *barrierRequest:
-		s.handleBarrierRequest(sender, typed)
+		s.barrier.handleBarrierRequest(sender, typed)
 	case *barrierResponse:
-		s.handleBarrierResponse(sender, typed)
+		s.barrier.handleBarrierResponse(sender, typed)
 	case *confirmAnnouncement:
-		s.handleConfirmAnnouncement(sender, typed)
+		s.subscription.handleConfirmAnnouncement(sender, typed)
 	}
 }
 
@@ -184,29 +206,104 @@ func (s *Syncer) dispatchMessage(sender *peer, decoded message) {
 func (s *Syncer) HandleCommit() {
 	s.config.Loop.Post(func() {
 		s.discovery.lastCommitTime = s.config.Loop.GetMonotonicTime()
-		s.announceTip()
-		s.verifyPendingConfirms()
-		s.advanceBarrier()
-		s.extendHistory(historyBatchHeights)
+		s.server.announceTip()
+		s.subscription.verifyPendingConfirms()
+		s.barrier.advanceBarrier()
+		s.history.extendHistory(historyBatchHeights)
 		s.advanceSync()
 	})
 }
 
 // GetTarget returns the highest height that a peer has proved to be committed, or 0.
-func (s *Syncer) GetTarget() types.Height { return types.Height(s.target.Load()) }
+func (s *Syncer) GetTarget() types.Height { return s.local.getTarget() }
 
 // LacksHistoryProof reports whether the node fetches blocks because no peer has proved that its snapshot extends the tip.
-func (s *Syncer) LacksHistoryProof() bool { return types.Height(s.unprovenHeight.Load()) > s.getTip() }
+func (s *Syncer) LacksHistoryProof() bool { return s.stateSync.lacksHistoryProof() }
 
-func (s *Syncer) getTip() types.Height { return s.config.GetView().GetHeight() - 1 }
-
-func (s *Syncer) sendMessage(recipient *peer, outgoing message) {
-	s.config.Network.Send(recipient.id, transport.Sync, encodeMessage(outgoing))
+// runProbeTimer also retries whatever waited for a source's backoff to end. A validator that commits
+// at the normal pace sends nothing.
+func (s *Syncer) runProbeTimer() {
+	s.config.Loop.PostAfter(probeInterval, s.runProbeTimer)
+	view := s.config.GetView()
+	silence := s.config.Loop.GetMonotonicTime() - s.discovery.lastCommitTime
+	isSilent := s.discovery.lastCommitTime == 0 || silence > 2*view.Parameters.GetBlockInterval()+probeInterval
+	if isSilent || s.GetTarget() > s.local.getTip() || s.local.lacksOwnEpochProofs() {
+		s.discovery.probePeers(probeFanout)
+	}
+	s.subscription.renewSubscriptions(view, isSilent)
+	s.forks.advanceForkSearches()
+	s.advanceSync()
 }
 
-// advanceSync starts whatever downloads the known tips call for. It is idempotent.
-func (s *Syncer) advanceSync() {
-	s.advanceEpochProofs()
-	s.advanceStateSync()
-	s.advanceCatchUp()
+// ReportPeerTip passes on an unproven hint that a peer has committed height.
+func (s *Syncer) ReportPeerTip(peerID transport.PeerID, height types.Height) {
+	s.config.Loop.TryPost(func() {
+		if source := s.peers.getPeer(peerID); source != nil {
+			s.discovery.handleHint(source, height)
+		}
+	})
+}
+
+// HandleReplacedEpochProof reports that the light client had followed another branch than the node's.
+// The target, and the failures of peers on the node's own branch, may rest on that branch's validators.
+func (s *Syncer) HandleReplacedEpochProof() {
+	s.config.Loop.Post(func() {
+		s.local.target.Store(0)
+		s.catchUp.hasRefusedBlock = true
+		for _, entry := range s.peers.list {
+			entry.backoffEnd, entry.disputeEnd, entry.failureCount = 0, 0, 0
+		}
+		s.discovery.probePeers(wideProbeFanout)
+	})
+}
+
+// HandleConfirm announces the confirm certificate of height to the subscribers.
+func (s *Syncer) HandleConfirm(height types.Height, confirm types.Aggregate) {
+	s.config.Loop.Post(func() {
+		if s.server.subscribers.hasSubscribers() {
+			s.server.subscribers.sendToSubscribers(&confirmAnnouncement{height: height, confirm: confirm})
+		}
+	})
+}
+
+// FindBlockHash returns the hash of this node's block of height, also if it has never stored that block, or else the zero hash.
+func (s *Syncer) FindBlockHash(height types.Height) types.Hash {
+	return s.history.tree.FindBlockHash(height)
+}
+
+// ProveHistory returns the proof of each of heights under the history root of contextHeight. It is safe for concurrent use.
+func (s *Syncer) ProveHistory(heights []types.Height, contextHeight types.Height) ([]*verify.HistoryProof, error) {
+	return readHistoryTree(s.history, contextHeight-1, func() ([]*verify.HistoryProof, error) { return s.history.tree.ProveBlocks(heights, contextHeight-1) })
+}
+
+// EncodeEpochProofs returns a run of epoch proofs for ReceiveEpochProofs.
+func (s *Syncer) EncodeEpochProofs(firstEpoch types.Epoch) []byte {
+	return s.local.encodeEpochProofs(uint64(firstEpoch))
+}
+
+// ReceiveEpochProofs reads a run of epoch proofs from a sender that is no peer, and adds the valid ones. It blocks.
+func (s *Syncer) ReceiveEpochProofs(firstEpoch types.Epoch, reader io.Reader) error {
+	// A run that a slow link has cut short still has whole proofs.
+	data, _ := io.ReadAll(io.LimitReader(reader, maxEpochProofsBytes))
+	added, err := s.epochs.addEpochProofs(firstEpoch, data)
+	if len(added) > 0 {
+		s.config.Loop.Post(func() { s.epochs.handleAddedEpochProofs(added) })
+	}
+	return err
+}
+
+// WaitUntilCurrent calls done, on the loop, with this node's tip once that is at least every height
+// that was acknowledged to any client before the call. Without a reachable quorum it waits until
+// cancel is called; done may still run once after that.
+//
+// An acknowledged height has been committed by a quorum of its set. So if a height above the tip T was
+// acknowledged, a quorum of set(T+1) or of set(T+2) is above T, and no quorums of both sets can
+// truthfully report at most T afterwards.
+func (s *Syncer) WaitUntilCurrent(done func(types.Height)) (cancel func()) {
+	waiter := &barrierWaiter{done: done}
+	s.config.Loop.Post(func() {
+		s.barrier.waiters = append(s.barrier.waiters, waiter)
+		s.barrier.advanceBarrier()
+	})
+	return func() { s.config.Loop.Post(func() { s.barrier.removeWaiter(waiter) }) }
 }

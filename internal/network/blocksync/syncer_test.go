@@ -63,7 +63,7 @@ func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
 		blockSlices = append(blockSlices, slice)
 	}
 	cluster.commitBlock(blockSlices, server)
-	if size := len(server.encodeObject(objectKey{kind: blockObject, index: 1})); int64(size) <= getMaxBlockObjectBytes(genesis.Parameters.MaxBlockBytes) {
+	if size := len(server.server.encodeObject(objectKey{kind: blockObject, index: 1})); int64(size) <= getMaxBlockObjectBytes(genesis.Parameters.MaxBlockBytes) {
 		t.Fatalf("the block object has %d bytes, which is within the usual limit", size)
 	}
 	cluster.waitUntil(time.Minute, "catch-up", cluster.startNode(1, nil).isAtTip)
@@ -175,7 +175,7 @@ func TestSnapshotDownloadSuspendsCatchUpForABoundedTime(t *testing.T) {
 	cluster := startSnapshotCluster(t, 1, 10)
 	node := cluster.startNode(3, nil)
 	cluster.requireNoError(node.applyBlock(cluster.history[0].Block, cluster.history[0].Certificate))
-	node.beginStateSync()
+	node.stateSync.beginStateSync()
 	if cluster.RunFor(maxCatchUpSuspension - time.Second); node.getTip() != 2 {
 		t.Fatalf("tip is %d during the download, expected 2", node.getTip())
 	}
@@ -203,8 +203,8 @@ func TestSnapshotWithAnyAlteredByteIsNotInstalled(t *testing.T) {
 	cluster.extendChain(3, server)
 	server.saveSnapshot()
 	cluster.extendChain(1, server)
-	proof := modelchain.Must(codec.Decode(server.encodeObject(objectKey{kind: commitObject, index: 3}), readCommitProof))
-	size, offset := server.getStatus().snapshotBytes, int64(0)
+	proof := modelchain.Must(codec.Decode(server.server.encodeObject(objectKey{kind: commitObject, index: 3}), readCommitProof))
+	size, offset := server.server.getStatus().snapshotBytes, int64(0)
 	cluster.rewriteMessages(func(_, _ int, original message) message {
 		if chunk, isChunk := original.(*chunkResponse); isChunk && offset < size {
 			chunk.data[offset] ^= 1
@@ -214,7 +214,7 @@ func TestSnapshotWithAnyAlteredByteIsNotInstalled(t *testing.T) {
 		return original
 	})
 	for ; offset <= size; offset++ {
-		client.fetchSnapshot(client.getPeer(server.config.Self), proof, size, ancestry{})
+		client.stateSync.fetchSnapshot(client.peers.getPeer(server.config.Self), proof, size, ancestry{})
 		if cluster.RunFor(50 * time.Millisecond); (client.installCount > 0) != (offset == size) {
 			t.Fatalf("installed %d snapshots after altering byte %d of %d", client.installCount, offset, size)
 		}
@@ -266,9 +266,9 @@ func TestBackfillReportsASnapshotFromAnotherBranch(t *testing.T) {
 		}
 		return original
 	})
-	source := node.getPeer(modelchain.GetNodeKey(0).GetPublicKey())
+	source := node.peers.getPeer(modelchain.GetNodeKey(0).GetPublicKey())
 	cluster.waitUntil(time.Minute, "the offer of a snapshot", func() bool { return source.snapshotBytes > 0 && node.GetTarget() > 160 })
-	node.fetchSnapshot(source, &commitProof{commit: cluster.history[159].Commit}, source.snapshotBytes, ancestry{})
+	node.stateSync.fetchSnapshot(source, &commitProof{commit: cluster.history[159].Commit}, source.snapshotBytes, ancestry{})
 	cluster.waitUntil(2*time.Minute, "fork report", func() bool { return foreignHeight == 4 })
 	if !node.store.GetMissingHeights().Contains(4) {
 		t.Fatal("stored a block that does not follow the stored parent")
@@ -367,7 +367,7 @@ func TestServingIsBoundedForEachPeer(t *testing.T) {
 		flooder.Send(server.config.Self, transport.Sync, encodeMessage(&chunkRequest{key: objectKey{kind: blockObject, index: 1}}))
 		cluster.RunFor(time.Millisecond)
 	}
-	if receivedBytes > 6*bytesPerSecond || len(server.getPeer(flooder.ID).requests) > maxQueuedRequests || !honest.isAtTip() {
+	if receivedBytes > 6*bytesPerSecond || len(server.peers.getPeer(flooder.ID).requests) > maxQueuedRequests || !honest.isAtTip() {
 		t.Fatalf("flooder received %d bytes in 5 s; honest peer is at height %d of 3", receivedBytes, honest.getTip())
 	}
 }

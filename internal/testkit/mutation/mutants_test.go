@@ -91,9 +91,9 @@ var mutants = []mutant{
 		"if e.useRow(getHashKey(&referenceHashes[row]), batch, row, first+row); true {",
 	}}},
 
-	{"state sync leaves the node's branch", blockSync, []patch{{"internal/network/blocksync/statesync.go", "err == nil || s.getTip() == 0", "true"}}},
+	{"state sync leaves the node's branch", blockSync, []patch{{"internal/network/blocksync/statesync.go", "err == nil || s.local.getTip() == 0", "true"}}},
 	{"certificate of a forged set is applied", "./internal/node/replica", []patch{{"internal/network/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
-	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/network/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
+	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/network/blocksync/syncer.go", " || s.local.lacksOwnEpochProofs()", ""}}},
 	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/node/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
 	{"heights below a gap are confirmed", signer, []patch{{signerFile, " || !s.branch.IsStored(confirm.Height, s.position.Height-1)", ""}}},
 	{"confirm ignores the time of earlier votes", signer, []patch{{signerFile, "confirm.ParentTime <= jump.ParentTime", "false"}}},
@@ -101,9 +101,9 @@ var mutants = []mutant{
 	{"backfill does not check times", simulator, []patch{{"internal/network/blocksync/backfill.go", "header.Payload.Time <= header.Context.ParentTime || ", ""}}},
 	{"read barrier does not ask the next set", simulator, []patch{{"internal/network/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
 	{"read barrier asks nobody", simulator, []patch{{"internal/network/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
-	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/network/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
+	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/network/blocksync/barrier.go", " && b.config.IsRecovered()", ""}}},
 	{"unproven tip moves the target", blockSync, []patch{
-		{"internal/network/blocksync/discovery.go", "err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators)", "_ = validators"},
+		{"internal/network/blocksync/discovery.go", "err = claim.VerifyQuorum(d.config.Scheme, d.local.chainID, validators)", "_ = validators"},
 	}},
 	{"snapshot is not compared with its context", blockSync, []patch{
 		{"internal/core/chain/snapshot.go", "state.GetView().Context != expected", "false"},

@@ -11,37 +11,29 @@ const (
 )
 
 // advanceSecondSource requests the block of slot, which follows the tip, again if that is due.
-func (s *Syncer) advanceSecondSource(slot *blockSlot) {
-	if slot == nil || slot.proven != nil || slot.isWaitingForSecondSource || s.downloads[slot.download.id] == nil {
+func (c *catchUp) advanceSecondSource(slot *blockSlot) {
+	if slot == nil || slot.proven != nil || slot.isWaitingForSecondSource || !c.downloads.isActive(slot.download) {
 		return
 	}
-	now, first := s.config.Loop.GetMonotonicTime(), slot.download
+	now, first := c.config.Loop.GetMonotonicTime(), slot.download
 	if slot.secondSourceTime == 0 {
-		slot.secondSourceDelay = min(max(minSecondSourceDelay, 2*s.catchUp.recentDownloadTime), maxSecondSourceDelay) + first.getSlowStartTime()
+		slot.secondSourceDelay = min(max(minSecondSourceDelay, 2*c.recentDownloadTime), maxSecondSourceDelay) + first.getSlowStartTime()
 		slot.secondSourceTime = first.startTime + slot.secondSourceDelay
 	}
 	if now >= slot.secondSourceTime {
-		source := s.selectPeer(func(candidate *peer) bool {
+		source := c.peers.selectPeer(func(candidate *peer) bool {
 			return candidate != first.source && candidate.claimedTip >= slot.height && candidate.canDownload() &&
 				(slot.second == nil || candidate != slot.second.source)
 		})
 		if slot.secondSourceTime = now + minBackoff; source != nil {
-			s.abandonDownload(slot.second)
-			slot.second = s.downloadBlock(slot, source, first.maxBytes)
+			c.downloads.abandonDownload(slot.second)
+			slot.second = c.downloadBlock(slot, source, first.maxBytes)
 			slot.secondSourceTime, slot.secondSourceDelay = now+slot.secondSourceDelay, 2*slot.secondSourceDelay
 		}
 	}
 	slot.isWaitingForSecondSource = true
-	s.config.Loop.PostAfter(slot.secondSourceTime-now, func() {
+	c.config.Loop.PostAfter(slot.secondSourceTime-now, func() {
 		slot.isWaitingForSecondSource = false
-		s.advanceSync()
+		c.advanceSync()
 	})
-}
-
-// abandonDownload stops an overdue download, which may be nil or finished, and counts that against its source.
-func (s *Syncer) abandonDownload(overdue *download) {
-	if overdue != nil && s.downloads[overdue.id] == overdue {
-		s.stopDownload(overdue)
-		s.recordFailure(overdue.source, errTimeout)
-	}
 }

@@ -17,6 +17,13 @@ const (
 	servedSnapshotTimeout = 2 * time.Minute
 )
 
+// snapshotLeases keeps the snapshots that peers are downloading open.
+type snapshotLeases struct {
+	config    *Config
+	snapshots []*servedSnapshot
+	byClient  map[transport.PeerID]*snapshotLease
+}
+
 // servedSnapshot is an open snapshot file, which a slow download can read after the store has removed it.
 type servedSnapshot struct {
 	height     types.Height
@@ -32,22 +39,22 @@ type snapshotLease struct {
 
 // retainSnapshot returns the snapshot of height, which stays open for servedSnapshotTimeout or until client requests
 // another. It returns nil if that cannot be opened, or the disk lacks the space to keep it.
-func (s *Syncer) retainSnapshot(client transport.PeerID, height types.Height) *vfs.Reader {
-	lease, expiryTime := s.server.snapshotLeases[client], s.config.Loop.GetMonotonicTime()+servedSnapshotTimeout
+func (l *snapshotLeases) retainSnapshot(client transport.PeerID, height types.Height) *vfs.Reader {
+	lease, expiryTime := l.byClient[client], l.config.Loop.GetMonotonicTime()+servedSnapshotTimeout
 	if lease == nil {
 		lease = &snapshotLease{expiryTime: expiryTime}
-		s.server.snapshotLeases[client] = lease
-		s.endLeaseAtExpiry(client, lease)
+		l.byClient[client] = lease
+		l.endLeaseAtExpiry(client, lease)
 	}
 	if lease.expiryTime = expiryTime; lease.snapshot == nil || lease.snapshot.height != height {
-		s.releaseSnapshot(lease.snapshot)
-		if lease.snapshot = s.openServedSnapshot(height); lease.snapshot == nil {
+		l.releaseSnapshot(lease.snapshot)
+		if lease.snapshot = l.openServedSnapshot(height); lease.snapshot == nil {
 			return nil
 		}
 		lease.snapshot.leaseCount++
 	}
-	if !s.hasDiskSpaceFor(lease.snapshot) { // Every request checks, because the space can shrink during a lease.
-		s.releaseSnapshot(lease.snapshot)
+	if !l.hasDiskSpaceFor(lease.snapshot) { // Every request checks, because the space can shrink during a lease.
+		l.releaseSnapshot(lease.snapshot)
 		lease.snapshot = nil
 		return nil
 	}
@@ -55,51 +62,50 @@ func (s *Syncer) retainSnapshot(client transport.PeerID, height types.Height) *v
 }
 
 // hasDiskSpaceFor reports whether served may stay open in addition to the snapshots that were opened before it.
-func (s *Syncer) hasDiskSpaceFor(served *servedSnapshot) bool {
-	index := slices.Index(s.server.snapshots, served)
+func (l *snapshotLeases) hasDiskSpaceFor(served *servedSnapshot) bool {
+	index := slices.Index(l.snapshots, served)
 	if index < maxServedSnapshots {
 		return true
 	}
 	var byteCount uint64
-	for _, other := range s.server.snapshots[maxServedSnapshots : index+1] {
+	for _, other := range l.snapshots[maxServedSnapshots : index+1] {
 		byteCount += uint64(other.file.Size())
 	}
-	return s.config.GetAvailableDiskBytes != nil && byteCount <= s.config.GetAvailableDiskBytes()/diskSpaceDivisor
+	return l.config.GetAvailableDiskBytes != nil && byteCount <= l.config.GetAvailableDiskBytes()/diskSpaceDivisor
 }
 
-// openServedSnapshot returns the entry of height in s.server.snapshots, which it adds if possible, or nil.
-func (s *Syncer) openServedSnapshot(height types.Height) *servedSnapshot {
-	state := &s.server
-	for _, served := range state.snapshots {
+// openServedSnapshot returns the entry of height in l.snapshots, which it adds if possible, or nil.
+func (l *snapshotLeases) openServedSnapshot(height types.Height) *servedSnapshot {
+	for _, served := range l.snapshots {
 		if served.height == height {
 			return served
 		}
 	}
-	file, err := s.config.Store.OpenSnapshot(height)
+	file, err := l.config.Store.OpenSnapshot(height)
 	if err != nil {
 		return nil
 	}
 	served := &servedSnapshot{height: height, file: file}
-	state.snapshots = append(state.snapshots, served)
+	l.snapshots = append(l.snapshots, served)
 	return served
 }
 
-func (s *Syncer) endLeaseAtExpiry(client transport.PeerID, lease *snapshotLease) {
-	if remaining := lease.expiryTime - s.config.Loop.GetMonotonicTime(); remaining > 0 {
-		s.config.Loop.PostAfter(remaining, func() { s.endLeaseAtExpiry(client, lease) })
+func (l *snapshotLeases) endLeaseAtExpiry(client transport.PeerID, lease *snapshotLease) {
+	if remaining := lease.expiryTime - l.config.Loop.GetMonotonicTime(); remaining > 0 {
+		l.config.Loop.PostAfter(remaining, func() { l.endLeaseAtExpiry(client, lease) })
 		return
 	}
-	delete(s.server.snapshotLeases, client)
-	s.releaseSnapshot(lease.snapshot)
+	delete(l.byClient, client)
+	l.releaseSnapshot(lease.snapshot)
 }
 
 // releaseSnapshot closes served, which may be nil, at the end of its last lease.
-func (s *Syncer) releaseSnapshot(served *servedSnapshot) {
+func (l *snapshotLeases) releaseSnapshot(served *servedSnapshot) {
 	if served == nil {
 		return
 	}
 	if served.leaseCount--; served.leaseCount == 0 {
-		s.server.snapshots = slices.DeleteFunc(s.server.snapshots, func(other *servedSnapshot) bool { return other == served })
-		s.config.Loop.RunInBackground(func() { _ = served.file.Close() }, nil)
+		l.snapshots = slices.DeleteFunc(l.snapshots, func(other *servedSnapshot) bool { return other == served })
+		l.config.Loop.RunInBackground(func() { _ = served.file.Close() }, nil)
 	}
 }

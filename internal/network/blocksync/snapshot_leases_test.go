@@ -14,11 +14,11 @@ func TestRetainedSnapshotsAreBoundedInNumberAndTime(t *testing.T) {
 	for count := range maxServedSnapshots + 1 {
 		cluster.extendChain(1, source)
 		source.saveSnapshot()
-		if isRetained := source.retainSnapshot(transport.PeerID{byte(count)}, source.getTip()) != nil; isRetained != (count < maxServedSnapshots) {
+		if isRetained := source.server.leases.retainSnapshot(transport.PeerID{byte(count)}, source.getTip()) != nil; isRetained != (count < maxServedSnapshots) {
 			t.Fatalf("isRetained is %t after %d snapshots", isRetained, count)
 		}
 	}
-	if cluster.RunFor(servedSnapshotTimeout + time.Second); source.retainSnapshot(transport.PeerID{}, 1) != nil || source.retainSnapshot(transport.PeerID{}, source.getTip()) == nil {
+	if cluster.RunFor(servedSnapshotTimeout + time.Second); source.server.leases.retainSnapshot(transport.PeerID{}, 1) != nil || source.server.leases.retainSnapshot(transport.PeerID{}, source.getTip()) == nil {
 		t.Fatal("a removed snapshot is still open after servedSnapshotTimeout")
 	}
 }
@@ -28,13 +28,13 @@ func TestSnapshotStaysOpenUntilItsLastClientRequestsAnother(t *testing.T) {
 	source, first, second := cluster.startNode(0, nil), transport.PeerID{1}, transport.PeerID{2}
 	cluster.extendChain(1, source)
 	source.saveSnapshot()
-	file := source.retainSnapshot(first, 1)
-	source.retainSnapshot(second, 1)
+	file := source.server.leases.retainSnapshot(first, 1)
+	source.server.leases.retainSnapshot(second, 1)
 	cluster.requireNoError(source.store.RemoveSnapshot(1))
-	if source.retainSnapshot(first, 2); file == nil || source.retainSnapshot(second, 1) != file {
+	if source.server.leases.retainSnapshot(first, 2); file == nil || source.server.leases.retainSnapshot(second, 1) != file {
 		t.Fatal("the request of one client has closed the snapshot of another")
 	}
-	if source.retainSnapshot(second, 2); source.retainSnapshot(second, 1) != nil {
+	if source.server.leases.retainSnapshot(second, 2); source.server.leases.retainSnapshot(second, 1) != nil {
 		t.Fatal("a removed snapshot is still open without a client")
 	}
 }
@@ -44,7 +44,7 @@ func TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace(t *testing.T) {
 	cluster, availableBytes := newTestCluster(t, 1, 1, 10), uint64(1<<30)
 	source := cluster.startNode(0, func(config *Config) { config.GetAvailableDiskBytes = func() uint64 { return availableBytes } })
 	isRetained := func(height types.Height) bool {
-		return source.retainSnapshot(transport.PeerID{byte(height)}, height) != nil
+		return source.server.leases.retainSnapshot(transport.PeerID{byte(height)}, height) != nil
 	}
 	expectRetainedUpTo := func(lastHeight types.Height) {
 		t.Helper()
@@ -53,7 +53,7 @@ func TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace(t *testing.T) {
 				t.Fatalf("isRetained is %t for the removed snapshot %d with availableBytes of %d", actual, height, availableBytes)
 			}
 		}
-		if openCount := len(source.server.snapshots); openCount != int(lastHeight) {
+		if openCount := len(source.server.leases.snapshots); openCount != int(lastHeight) {
 			t.Fatalf("%d snapshots are open, expected %d", openCount, lastHeight)
 		}
 	}
@@ -64,7 +64,7 @@ func TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace(t *testing.T) {
 		cluster.requireNoError(source.store.RemoveSnapshot(source.getTip()))
 	}
 	expectRetainedUpTo(peerCount)
-	availableBytes = diskSpaceDivisor * uint64(source.server.snapshots[maxServedSnapshots].file.Size())
+	availableBytes = diskSpaceDivisor * uint64(source.server.leases.snapshots[maxServedSnapshots].file.Size())
 	expectRetainedUpTo(maxServedSnapshots + 1)
 	availableBytes = 0
 	expectRetainedUpTo(maxServedSnapshots)
