@@ -148,21 +148,25 @@ func DecodeBatch(data []byte) (*Batch, error) { return decodeBatchInPlace(slices
 
 // decodeBatchInPlace keeps data, which the references of the rows alias.
 func decodeBatchInPlace(data []byte) (*Batch, error) {
-	if len(data) > MaxBatchBytes {
-		return nil, fmt.Errorf("%w: batch has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBatchBytes)
-	}
-	reader := codec.NewReader(data)
-	batch := &Batch{Bytes: data}
-	batch.readFields(reader)
-	bodySize := reader.GetOffset()
-	reader.ReadFixed(len(batch.Signers) * signatureSize)
-	batch.attestationByteCount = reader.GetRemainingCount()
-	batch.Attestations = readAttestations(reader)
-	if err := reader.Finish(); err != nil {
+	batch := new(Batch)
+	if err := batch.decodeWithoutID(data); err != nil {
 		return nil, err
 	}
-	batch.ID = crypto.HashBytes(data[:bodySize])
+	batch.ID = crypto.HashBytes(data[:len(data)-len(batch.getSuffix())])
 	return batch, nil
+}
+
+func (b *Batch) decodeWithoutID(data []byte) error {
+	if len(data) > MaxBatchBytes {
+		return fmt.Errorf("%w: batch has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBatchBytes)
+	}
+	reader := codec.NewReader(data)
+	b.Bytes = data
+	b.readFields(reader)
+	reader.ReadFixed(len(b.Signers) * signatureSize)
+	b.attestationByteCount = reader.GetRemainingCount()
+	b.Attestations = readAttestations(reader)
+	return reader.Finish()
 }
 
 // DecodeBatchBody decodes an unsigned body, such as one that another firm asks to co-sign.

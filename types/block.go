@@ -83,8 +83,7 @@ func ReadBlock(reader *codec.Reader) *Block {
 	slices := make([]*Slice, reader.ReadCount(MaxBlockSlices, 1))
 	for index := range slices {
 		var err error
-		data := reader.ReadBytes(MaxSliceBytes)
-		if slices[index], err = ReadSlice(codec.NewReader(data), crypto.HashBytes(data)); err != nil {
+		if slices[index], err = decodeSliceInPlace(reader.ReadBytes(MaxSliceBytes)); err != nil {
 			reader.Fail("slice %d: %w", index, err)
 			return nil
 		}

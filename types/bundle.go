@@ -38,11 +38,8 @@ type Bundle struct {
 
 	// suffix is the part of Bytes that ID does not cover.
 	suffix []byte
-}
-
-// HashBundle returns the id of the bundle in which entryNode gathers batches. It covers their signatures.
-func HashBundle(entryNode crypto.Ed25519PublicKey, batches []*Batch) Hash {
-	return crypto.HashBytes(encodeBundleBody(entryNode, batches, 0))
+	// digest is zero in a legacy bundle.
+	digest Hash
 }
 
 func encodeBundleBody(entryNode crypto.Ed25519PublicKey, batches []*Batch, spareCapacity int) []byte {
@@ -50,8 +47,11 @@ func encodeBundleBody(entryNode crypto.Ed25519PublicKey, batches []*Batch, spare
 	for _, batch := range batches {
 		size += binary.MaxVarintLen32 + len(batch.Bytes)
 	}
-	buffer := append(append(make([]byte, 0, size), bundlePrefix), entryNode[:]...)
-	return codec.AppendList(buffer, batches, func(batch **Batch, buffer []byte) []byte { return codec.AppendBytes(buffer, (*batch).Bytes) })
+	buffer := appendContentPrefix(make([]byte, 0, size), entryNode, len(batches))
+	for _, batch := range batches {
+		buffer = codec.AppendBytes(buffer, batch.Bytes)
+	}
+	return buffer
 }
 
 // NewBundle signs batches, with attestations of their HashBundle, as the entry node with nodeKey. The caller has checked the
@@ -59,11 +59,12 @@ func encodeBundleBody(entryNode crypto.Ed25519PublicKey, batches []*Batch, spare
 func NewBundle(chainID Hash, nodeKey *crypto.Ed25519PrivateKey, batches []*Batch, attestations ...Attestation) (*Bundle, error) {
 	bundle := &Bundle{Batches: slices.Clone(batches), EntryNode: nodeKey.GetPublicKey(), Attestations: slices.Clone(attestations)}
 	body := encodeBundleBody(bundle.EntryNode, batches, binary.MaxVarintLen32+len(attestations)*attestationSize+signatureSize)
-	bundle.ID = crypto.HashBytes(body)
+	bundle.ID = HashBundle(bundle.EntryNode, batches)
 	encoded := codec.AppendList(body, attestations, (*Attestation).appendTo)
 	signature := nodeKey.Sign(getBundleSigningBytes(chainID, bundle.ID, encoded[len(body):]))
 	bundle.Bytes = append(encoded, signature[:]...)
 	bundle.suffix = bundle.Bytes[len(body):]
+	bundle.digest = hashWithSuffix(bundle.ID, bundle.suffix)
 	if err := bundle.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
@@ -84,7 +85,14 @@ func (b *Batch) AsLegacyBundle() *Bundle {
 func (b *Bundle) IsLegacy() bool { return b.Bytes[0] != bundlePrefix }
 
 // DecodeBundle decodes a bundle, legacy or not. The result aliases data, which the caller must not modify afterwards.
-func DecodeBundle(data []byte) (*Bundle, error) {
+func DecodeBundle(data []byte) (*Bundle, error) { return HashBundles([][]byte{data})[0].Decode() }
+
+// Decode is DecodeBundle of Bytes.
+func (e *EncodedBundle) Decode() (*Bundle, error) {
+	if e.decoded != nil {
+		return e.decoded, nil
+	}
+	data := e.Bytes
 	reader := codec.NewReader(data)
 	if !reader.SkipPrefix(bundlePrefix) {
 		batch, err := decodeBatchInPlace(data)
@@ -96,11 +104,11 @@ func DecodeBundle(data []byte) (*Bundle, error) {
 	if len(data) > MaxBundleBytes {
 		return nil, fmt.Errorf("%w: bundle has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBundleBytes)
 	}
-	bundle := &Bundle{Bytes: data, EntryNode: ReadPublicKey(reader)}
+	bundle := &Bundle{Bytes: data, EntryNode: ReadPublicKey(reader), ID: e.id, digest: e.digest}
 	bundle.Batches = make([]*Batch, reader.ReadCount(MaxBundleBatches, MinBatchBytes))
 	for index := 0; index < len(bundle.Batches) && reader.GetError() == nil; index++ {
-		var err error
-		if bundle.Batches[index], err = decodeBatchInPlace(reader.ReadBytes(MaxBatchBytes)); err != nil {
+		bundle.Batches[index] = new(Batch)
+		if err := bundle.Batches[index].decodeWithoutID(reader.ReadBytes(MaxBatchBytes)); err != nil {
 			reader.Fail("batch %d: %w", index, err)
 		}
 	}
@@ -110,10 +118,16 @@ func DecodeBundle(data []byte) (*Bundle, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
+	if len(e.batchIDs) != len(bundle.Batches) {
+		return nil, fmt.Errorf("%w: a slice before protocol 4 holds a bundle", ErrMalformed)
+	}
+	for index, batch := range bundle.Batches {
+		batch.ID = e.batchIDs[index] // It is wrong only for a batch with attestations, which validate refuses.
+	}
 	if err := bundle.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	bundle.ID, bundle.suffix = crypto.HashBytes(data[:bodySize]), data[bodySize:]
+	bundle.suffix = data[bodySize:]
 	return bundle, nil
 }
 
@@ -161,11 +175,11 @@ func (b *Bundle) GetKind() BatchKind { return b.Batches[0].Kind }
 func (b *Bundle) ListRowFirms() []FirmID { return b.Batches[0].ListRowFirms() }
 
 // GetDigest returns a hash that covers every byte, unlike ID. Pools and verification caches use it as their key.
-func (b *Bundle) GetDigest() Hash { return hashWithSuffix(b.ID, b.suffix) }
-
-func hashWithSuffix(id Hash, suffix []byte) Hash {
-	var buffer [256]byte
-	return crypto.HashBytes(append(append(buffer[:0], id[:]...), suffix...))
+func (b *Bundle) GetDigest() Hash {
+	if b.IsLegacy() {
+		return hashOpaqueBundle(b.Bytes)
+	}
+	return b.digest
 }
 
 // AppendOwnSignatureChecks appends the checks of the entry node's signature and of the attestations, and none of the batches.

@@ -31,13 +31,15 @@ const (
 
 var inboxLimits = inbox.Limits{MaxPeerBytes: 32 << 20, MaxBytes: 128 << 20}
 
-// Part is a complete part whose Hash is the SHA-256 of Data. Nobody may modify Data.
+// Part is a complete part whose Hash is the types.HashPart of Data. Nobody may modify Data.
 type Part struct {
 	Height types.Height
 	Round  types.Round
 	Index  uint32
 	Hash   types.Hash
 	Data   []byte
+	// Bundles is empty, or holds the bundles of Data for types.DecodeHashedSlice.
+	Bundles []types.EncodedBundle
 	// IsPulled marks an answer to Fetch, which has no Round and Index. Otherwise the proposer of
 	// Round has signed all fields, by whatever path the part arrived.
 	IsPulled bool
@@ -139,7 +141,7 @@ func (s *Service) commitSlice(slice *types.Slice) {
 		keys = part.keys
 		s.auditParents(keys)
 	} else {
-		bundles := splitSlice(slice.Bytes)
+		bundles := addKeys(types.ListEncodedBundles(slice.Bundles))
 		if part != nil && part.isReceivedWhole {
 			s.relaySliceBundles(s.poolSliceBundles(bundles))
 		}

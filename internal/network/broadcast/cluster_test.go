@@ -2,7 +2,6 @@ package broadcast
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -91,6 +89,7 @@ func (c *testCluster) newBundles(count, size int) []Bundle {
 	for index := range bundles {
 		data := make([]byte, size)
 		_, _ = c.random.Read(data)
+		data[0] &= 0x7f // A types.Bundle without the prefix derives its digest from its bytes, as commitParts needs.
 		bundles[index] = NewBundle(data)
 	}
 	return bundles
@@ -108,11 +107,12 @@ func (c *testCluster) relayBundles(bundles []Bundle) {
 }
 
 func (c *testCluster) newSlice(round types.Round, index uint32, bundles []Bundle) Part {
-	data := binary.AppendUvarint(nil, uint64(len(bundles)))
+	var encoded []types.EncodedBundle
 	for _, bundle := range bundles {
-		data = codec.AppendBytes(data, bundle.Bytes)
+		encoded = append(encoded, bundle.EncodedBundle)
 	}
-	return Part{Height: c.view.GetHeight(), Round: round, Index: index, Hash: crypto.HashBytes(data), Data: data}
+	data, hash := types.EncodeSlice(encoded)
+	return Part{Height: c.view.GetHeight(), Round: round, Index: index, Hash: hash, Data: data}
 }
 
 func (c *testCluster) publishSlice(round types.Round, index uint32, bundles []Bundle) Part {
@@ -174,7 +174,8 @@ func (c *testCluster) commitParts(parts ...Part) {
 	block := new(types.Block)
 	for _, part := range parts {
 		slice := &types.Slice{Hash: part.Hash, Bytes: part.Data}
-		for _, bundle := range splitSlice(part.Data) {
+		_, bundles := types.HashPart(part.Data)
+		for _, bundle := range bundles {
 			slice.Bundles = append(slice.Bundles, &types.Bundle{Bytes: bundle.Bytes})
 		}
 		block.Slices = append(block.Slices, slice)

@@ -29,7 +29,7 @@ const (
 	unverifiedBundleRecord
 )
 
-// Key identifies a bundle by the hash of all its bytes. A slice is checked by its own hash, so no vote depends on a key.
+// Key identifies a bundle by its digest, which covers all its bytes. A slice is checked by its own hash, so no vote depends on a key.
 type Key [18]byte
 
 // GetTree returns the tree that carries the bundle.
@@ -39,14 +39,28 @@ func (k Key) GetTree() overlay.Tree {
 
 // Bundle is an encoded bundle that nobody may modify.
 type Bundle struct {
-	Key   Key
-	Bytes []byte
+	Key Key
+	types.EncodedBundle
 }
 
 // NewBundle computes the key of encoded.
-func NewBundle(encoded []byte) Bundle {
-	hash := crypto.HashBytes(encoded)
-	return Bundle{Key: Key(hash[:len(Key{})]), Bytes: encoded}
+func NewBundle(encoded []byte) Bundle { return NewBundles([][]byte{encoded})[0] }
+
+// NewBundles is NewBundle for each element of encoded, and faster.
+func NewBundles(encoded [][]byte) []Bundle { return addKeys(types.HashBundles(encoded)) }
+
+// NewHashedBundle is NewBundle for a bundle whose hashes are known.
+func NewHashedBundle(encoded types.EncodedBundle) Bundle {
+	digest := encoded.GetDigest()
+	return Bundle{Key: Key(digest[:]), EncodedBundle: encoded}
+}
+
+func addKeys(encoded []types.EncodedBundle) []Bundle {
+	bundles := make([]Bundle, len(encoded))
+	for index := range encoded {
+		bundles[index] = NewHashedBundle(encoded[index])
+	}
+	return bundles
 }
 
 func appendKeys(buffer []byte, keys []Key) []byte {

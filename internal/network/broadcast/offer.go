@@ -72,7 +72,8 @@ func (s *Service) deliverOfferedBundles(peer transport.PeerID, bundles []Bundle)
 	for _, bundle := range bundles {
 		if _, isRequested := s.offers.requests[peerKey{peer, bundle.Key}]; isRequested {
 			delete(s.offers.requests, peerKey{peer, bundle.Key})
-			offered = append(offered, Bundle{bundle.Key, bytes.Clone(bundle.Bytes)})
+			bundle.Bytes = bytes.Clone(bundle.Bytes)
+			offered = append(offered, bundle)
 		}
 	}
 	if len(offered) > 0 {

@@ -2,12 +2,9 @@ package broadcast
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -45,13 +42,13 @@ func (s *Service) getPart(hash types.Hash, position streamKey) *partState {
 	return part
 }
 
-// Retain serves data, whose SHA-256 is hash, to peers until the height after height is decided.
+// Retain serves data, whose types.HashPart is hash, to peers until the height after height is decided.
 func (s *Service) Retain(height types.Height, hash types.Hash, data []byte) {
 	s.config.Loop.Post(func() {
 		part := s.getPart(hash, streamKey{height: height})
 		if part.isRetained = true; part.data == nil {
 			part.keys = nil
-			s.completePart(part, data)
+			s.completePart(part, data, nil)
 		}
 	})
 }
@@ -74,7 +71,7 @@ func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.Peer
 	part := s.getPart(signed.hash, signed.streamKey)
 	part.deliveries = append(part.deliveries, Part{Height: signed.height, Round: signed.round, Index: signed.index, Hash: signed.hash})
 	if part.data != nil {
-		s.completePart(part, part.data)
+		s.completePart(part, part.data, nil)
 		return
 	}
 	// The proposer of the previous round may not replace the keys of the current one.
@@ -88,12 +85,14 @@ func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.Peer
 // proven not to be that part.
 func (s *Service) applyBody(part *partState, content body, source transport.PeerID) bool {
 	if len(content.keys) == 0 {
-		if len(content.data) == 0 || crypto.HashBytes(content.data) != part.hash {
+		data := bytes.Clone(content.data) // The part must not retain the rest of its message.
+		hash, bundles := types.HashPart(data)
+		if len(data) == 0 || hash != part.hash {
 			return false
 		}
 		s.cancelPull(part)
 		part.keys, part.isReceivedWhole = nil, true
-		s.completePart(part, bytes.Clone(content.data)) // The part must not retain the rest of its message.
+		s.completePart(part, data, bundles)
 		return true
 	}
 	s.forgetMissingBundles(part)
@@ -108,33 +107,31 @@ func (s *Service) rebuildPart(part *partState) {
 	if part.data != nil {
 		return
 	}
-	entries, size := make([]*poolEntry, len(part.keys)), codec.GetUvarintSize(uint64(len(part.keys)))
+	entries, bundles := make([]*poolEntry, len(part.keys)), make([]types.EncodedBundle, len(part.keys))
 	for index, key := range part.keys {
 		if entries[index] = s.pool.entries[key]; entries[index] == nil {
 			s.noteMissingBundles(part) // It has expired meanwhile.
 			return
 		}
-		size += codec.GetUvarintSize(uint64(len(entries[index].Bytes))) + len(entries[index].Bytes)
+		bundles[index] = entries[index].EncodedBundle
 	}
+	size := types.GetSliceSize(bundles)
 	// Keys can repeat, so a few of them can describe far more than a block.
 	if s.puller.rebuiltBytes[part.keySource] += size; size > types.MaxSliceBytes || s.puller.rebuiltBytes[part.keySource] > maxRebuiltBlocks*int(s.view.Parameters.MaxBlockBytes) {
 		part.keys, part.getPull().hasDoubtfulKeys = nil, true
 		return
 	}
-	data := binary.AppendUvarint(make([]byte, 0, size), uint64(len(entries)))
-	for _, held := range entries {
-		data = codec.AppendBytes(data, held.Bytes)
-	}
-	if crypto.HashBytes(data) != part.hash {
+	data, rebuiltHash := types.EncodeSlice(bundles)
+	if rebuiltHash != part.hash {
 		part.keys, part.getPull().hasDoubtfulKeys = nil, true
 		return
 	}
-	s.completePart(part, data)
+	s.completePart(part, data, bundles)
 	s.relaySliceBundles(entries)
 }
 
-// completePart stores and delivers the verified data of part.
-func (s *Service) completePart(part *partState, data []byte) {
+// completePart stores and delivers the verified data of part. bundles is Part.Bundles.
+func (s *Service) completePart(part *partState, data []byte, bundles []types.EncodedBundle) {
 	if len(part.deliveries) > 0 && part.data == nil {
 		if part.pull != nil && part.pull.attemptCount > 0 {
 			s.counters.pulledParts.Add(1)
@@ -150,7 +147,7 @@ func (s *Service) completePart(part *partState, data []byte) {
 		deliveries = slices.DeleteFunc(deliveries, func(delivery Part) bool { return delivery.IsPulled })
 	}
 	for _, delivery := range deliveries {
-		delivery.Data = data
+		delivery.Data, delivery.Bundles = data, bundles
 		s.config.OnPart(delivery)
 	}
 }

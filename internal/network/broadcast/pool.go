@@ -121,7 +121,7 @@ func (p *pool) expireEntries(now time.Duration, height types.Height, positionCou
 func (p *pool) discardIfUnused(candidate *poolEntry, positionCount int) {
 	if candidate.isRetired && candidate.retainedUntil <= positionCount && p.entries[candidate.Key] == candidate {
 		delete(p.entries, candidate.Key)
-		candidate.Bytes, candidate.copies = nil, nil // arrivals may still refer to the entry.
+		candidate.EncodedBundle, candidate.copies = types.EncodedBundle{}, nil // arrivals may still refer to the entry.
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []tran
 				part.deliveries = append(part.deliveries, Part{Height: height, Hash: hash, IsPulled: true})
 			}
 			if part.data != nil {
-				s.completePart(part, part.data)
+				s.completePart(part, part.data, nil)
 				continue
 			}
 			s.startPull(part, sources, delay)

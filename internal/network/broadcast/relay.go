@@ -106,10 +106,7 @@ func (s *Service) handleBundles(peer transport.PeerID, tree overlay.Tree, encode
 	} else if tree = noTree; !s.puller.isAsked(peer) && (s.proposer != s.self || !s.isRoot(peer)) {
 		return
 	}
-	bundles := make([]Bundle, len(encoded))
-	for index := range encoded {
-		bundles[index] = NewBundle(encoded[index])
-	}
+	bundles := NewBundles(encoded)
 	s.storeBundles(peer, tree, bundles, isVerified)
 	s.deliverOfferedBundles(peer, bundles)
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -46,17 +44,27 @@ func (p *signedPart) getTrees() (trees overlay.TreeSet) {
 // Publish sends data, of 1 to MaxPartBytes bytes, to every validator. Only the proposer of round at
 // the current height may call it. An index below types.MaxBlockSlices is that of a slice.
 func (s *Service) Publish(height types.Height, round types.Round, index uint32, data []byte) {
+	hash, bundles := types.HashPart(data)
+	s.postPart(Part{Height: height, Round: round, Index: index, Hash: hash, Data: data, Bundles: bundles})
+}
+
+// PublishSlice is Publish of slice.Bytes, without hashing them.
+func (s *Service) PublishSlice(height types.Height, round types.Round, index uint32, slice *types.Slice) {
+	s.postPart(Part{Height: height, Round: round, Index: index, Hash: slice.Hash, Data: slice.Bytes, Bundles: types.ListEncodedBundles(slice.Bundles)})
+}
+
+func (s *Service) postPart(part Part) {
 	s.config.Loop.Post(func() {
-		if s.view != nil && height == s.getHeight() && len(data) > 0 && len(data) <= MaxPartBytes {
-			s.publishPart(&signedPart{streamKey: streamKey{height, round}, index: index, hash: crypto.HashBytes(data)}, data)
+		if s.view != nil && part.Height == s.getHeight() && len(part.Data) > 0 && len(part.Data) <= MaxPartBytes {
+			s.publishPart(&signedPart{streamKey: streamKey{part.Height, part.Round}, index: part.Index, hash: part.Hash}, part.Data, part.Bundles)
 		}
 	})
 }
 
-func (s *Service) publishPart(signed *signedPart, data []byte) {
+func (s *Service) publishPart(signed *signedPart, data []byte, bundles []types.EncodedBundle) {
 	var entries []*poolEntry
 	if signed.index < types.MaxBlockSlices {
-		entries = s.poolSliceBundles(splitSlice(data))
+		entries = s.poolSliceBundles(addKeys(bundles))
 	}
 	for _, held := range entries {
 		signed.keys = append(signed.keys, held.Key)
@@ -76,7 +84,7 @@ func (s *Service) publishPart(signed *signedPart, data []byte) {
 	s.sendMessage(&message{tree: noTree, signedParts: [][]byte{signed.encoded}}, roots...)
 	s.relaySignedPart(s.addToStream(signed), noTree)
 	own := s.getPart(signed.hash, signed.streamKey)
-	s.completePart(own, data)
+	s.completePart(own, data, nil)
 	own.keys = signed.keys
 	s.relaySliceBundles(entries)
 	s.flushOutboxes()
@@ -92,19 +100,6 @@ func (s *Service) poolSliceBundles(bundles []Bundle) []*poolEntry {
 		}
 	}
 	return entries
-}
-
-// splitSlice returns the bundles of an encoded slice, or nil if data is none.
-func splitSlice(data []byte) []Bundle {
-	bundles, err := codec.Decode(data, func(reader *codec.Reader) []Bundle {
-		return codec.ReadList(reader, types.MaxSliceBytes/types.MinBatchBytes, func(reader *codec.Reader) Bundle {
-			return NewBundle(reader.ReadBytes(types.MaxBundleBytes))
-		})
-	})
-	if err != nil {
-		return nil
-	}
-	return bundles
 }
 
 func (s *Service) getStream(key streamKey) *stream {

@@ -64,7 +64,7 @@ func (m *Mempool) SubmitBundle(bundle *types.Bundle) error {
 	if err := m.config.Ledger.CheckBundle(bundle); err != nil {
 		return err
 	}
-	key := broadcast.NewBundle(bundle.Bytes).Key
+	key := broadcast.NewHashedBundle(bundle.GetEncoded()).Key
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stored := m.store.entries[key]

@@ -51,12 +51,14 @@ func decodeForwardMessage(payload []byte) (forwardMessage, error) {
 		if len(payload) > maxMessageBytes || (message.tree >= overlay.TreeCount && message.tree != noTree) {
 			reader.Fail("message of %d bytes for tree %d exceeds the limits %d and %d", len(payload), message.tree, maxMessageBytes, overlay.TreeCount-1)
 		}
+		var encoded [][]byte
 		for reader.GetRemainingCount() > 0 && reader.GetError() == nil {
 			bundle := reader.ReadBytes(types.MaxBundleBytes)
-			if message.bundles = append(message.bundles, broadcast.NewBundle(bytes.Clone(bundle))); len(bundle) < types.MinBatchBytes {
+			if encoded = append(encoded, bytes.Clone(bundle)); len(bundle) < types.MinBatchBytes {
 				reader.Fail("bundle has %d bytes, expected at least %d", len(bundle), types.MinBatchBytes)
 			}
 		}
+		message.bundles = broadcast.NewBundles(encoded)
 		return message
 	})
 }

@@ -201,7 +201,7 @@ func (m *Mempool) verifyBundles(encoded []broadcast.Bundle, maxCheckedHeight typ
 	var bundles []*types.Bundle
 	var keys []broadcast.Key
 	for _, next := range encoded {
-		bundle, err := types.DecodeBundle(next.Bytes)
+		bundle, err := next.Decode()
 		if err != nil {
 			verdicts[next.Key] = verdict{isInvalid: true}
 			continue

@@ -34,7 +34,7 @@ type entry struct {
 	draftNumber uint64
 }
 
-func (e *entry) getEncoded() broadcast.Bundle { return broadcast.Bundle{Key: e.key, Bytes: e.Bytes} }
+func (e *entry) getEncoded() broadcast.Bundle { return broadcast.NewHashedBundle(e.GetEncoded()) }
 
 // store holds the verified bundles. No operation visits more entries than it adds, takes or removes.
 type store struct {

@@ -126,7 +126,7 @@ func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []type
 
 // HandlePart receives a part from the broadcast service.
 func (a *Assembler) HandlePart(received broadcast.Part) {
-	a.addPart(received, &part{hash: received.Hash, data: received.Data})
+	a.addPart(received, &part{hash: received.Hash, data: received.Data, bundles: received.Bundles})
 }
 
 // addPart keeps content, and starts to prepare it if origin places it in the current round's stream.

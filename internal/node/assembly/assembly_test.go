@@ -163,7 +163,7 @@ func TestBuilderTakesBatchesUntilTheDueTime(t *testing.T) {
 
 func TestInvalidPartFailsNoOtherSliceOfItsJob(t *testing.T) {
 	h := newHarness()
-	malformed := &types.Slice{Bytes: []byte{0}, Hash: crypto.HashBytes([]byte{0})}
+	malformed := &types.Slice{Bytes: []byte{1}, Hash: crypto.HashBytes([]byte{1})}
 	// The first two parts occupy both jobs, so the others share the third.
 	parts := []*types.Slice{h.newSlice("a", 1), h.newSlice("b", 1), h.newSlice("c", 1), malformed, h.newForgedSlice("d"), h.newSlice("e", 1)}
 	for index, slice := range parts {

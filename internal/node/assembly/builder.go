@@ -170,7 +170,11 @@ func countSliceBundles(bundles []*types.Bundle) int {
 
 func (b *Builder) publishPart(current *draft, index uint32, own *part) {
 	height := current.view.GetHeight()
-	b.assembler.config.Broadcast.Publish(height, current.round, index, own.data)
+	if service := b.assembler.config.Broadcast; own.slice != nil {
+		service.PublishSlice(height, current.round, index, own.slice)
+	} else {
+		service.Publish(height, current.round, index, own.data)
+	}
 	b.assembler.addPart(broadcast.Part{Height: height, Round: current.round, Index: index}, own)
 }
 

@@ -12,6 +12,8 @@ import (
 type part struct {
 	hash types.Hash
 	data []byte
+	// bundles is broadcast.Part.Bundles, until the slice is decoded.
+	bundles []types.EncodedBundle
 	// slice and err are the result of reading data as a slice. They are final once isPrepared is set.
 	slice                *types.Slice
 	err                  error

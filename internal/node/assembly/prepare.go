@@ -3,7 +3,6 @@ package assembly
 import (
 	"fmt"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -56,7 +55,8 @@ func (a *Assembler) setChecking(isChecking bool) {
 func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 	for _, entry := range entries {
 		if entry.slice == nil {
-			entry.slice, entry.err = types.ReadSlice(codec.NewReader(entry.data), entry.hash)
+			entry.slice, entry.err = types.DecodeHashedSlice(entry.data, entry.hash, entry.bundles)
+			entry.bundles = nil
 		}
 		for index := 0; entry.err == nil && index < len(entry.slice.Bundles); index++ {
 			entry.err = a.config.State.CheckAttesters(entry.slice.Bundles[index])

@@ -58,7 +58,7 @@ var mutants = []mutant{
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
 	{"action executes after its deadline", "./internal/core/consensus", []patch{{acceptanceFile, "return deadline != 0 &&", "return false &&"}}},
-	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "crypto.HashBytes(data) != part.hash", "false"}}},
+	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "rebuiltHash != part.hash", "false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{acceptanceFile, "return check.OmitsEvidence &&", "return false &&"}}},
 
 	{"votes of a distrusted peer are not compared", simulator, []patch{

@@ -3,7 +3,6 @@ package simulator
 import (
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
@@ -127,7 +126,8 @@ func (p *dataPath) offerPart(view *schedule.View, round types.Round, index int, 
 	if p.enterRound(view, round); isStreamed {
 		p.broadcast.Publish(view.GetHeight(), round, uint32(index), data)
 	}
-	p.broadcast.Retain(view.GetHeight(), crypto.HashBytes(data), data)
+	hash, _ := types.HashPart(data)
+	p.broadcast.Retain(view.GetHeight(), hash, data)
 }
 
 // showBatch sends batch to audience alone, both as its entry node and as a relay of every tree.
