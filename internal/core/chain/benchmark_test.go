@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,34 +26,37 @@ func newLargeFixture(accountCount int) *chaintest.Fixture {
 		}
 	}
 	parameters := types.NewDefaultParameters()
-	parameters.MaxBlockBytes = types.MaxBlockBytesLimit
-	return chaintest.NewFixture(chaintest.Options{FirmCount: benchmarkFirmCount, ValidatorCount: 200, Accounts: accounts, Parameters: parameters})
+	parameters.MaxBlockBytes, parameters.MaxBlockWork = types.MaxBlockBytesLimit, 1<<22
+	return chaintest.NewFixture(chaintest.Options{FirmCount: benchmarkFirmCount, ValidatorCount: benchmarkFirmCount, Accounts: accounts, Parameters: parameters})
 }
 
-// newZipfBlock returns a block of batches of 50 rows, in 20 slices or more. Execution checks no
-// signature, so the batches carry zeros.
+// newZipfBlock returns a block of batches of 50 rows with UUID references, in slices of at most 4,000 rows.
+// Execution checks no signature, so the batches carry zeros.
 func newZipfBlock(fixture *chaintest.Fixture, state *chain.State, random *rand.Rand, transferCount int) *types.Block {
-	const rowCount = 50
+	const rowCount, bundleBatchCount, sliceBundleCount = 50, 4, 20
 	view, zipf := state.GetView(), rand.NewZipf(random, 1.1, 1, uint64(len(fixture.Accounts)/benchmarkFirmCount-1))
 	drawAccount := func(firm int) types.AccountID {
 		return fixture.Accounts[int(zipf.Uint64())*benchmarkFirmCount+firm].ID
 	}
-	var slices []*types.Slice
-	var batches []*types.Batch
-	for remainingCount := transferCount; remainingCount > 0; remainingCount -= rowCount {
-		firm := random.IntN(benchmarkFirmCount)
-		body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: view.GetHeight() - 1}
-		body.Signers = []types.Signer{{Firm: types.FirmID(firm), Key: fixture.Genesis.Firms[firm].Keys[0].PublicKey}}
-		for range rowCount {
-			body.Transfers = append(body.Transfers, chaintest.NewTransfer(drawAccount(firm), drawAccount(random.IntN(benchmarkFirmCount)),
-				types.Amount(1+random.IntN(100_000)), fmt.Sprintf("%016x", random.Uint64())))
+	bundles := make([]*types.Bundle, transferCount/(rowCount*bundleBatchCount))
+	for index := range bundles {
+		firm, batches := random.IntN(benchmarkFirmCount), make([]*types.Batch, bundleBatchCount)
+		for offset := range batches {
+			body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: view.GetHeight() - 1}
+			body.Signers = []types.Signer{{Firm: types.FirmID(firm), Key: fixture.Genesis.Firms[firm].Keys[0].PublicKey}}
+			for range rowCount {
+				reference := fmt.Sprintf("%08x-%04x-%04x-%04x-%012x", random.Uint32(), random.Uint32()>>16, random.Uint32()>>16, random.Uint32()>>16, random.Uint64()>>16)
+				body.Transfers = append(body.Transfers, chaintest.NewTransfer(drawAccount(firm), drawAccount(random.IntN(benchmarkFirmCount)), types.Amount(1+random.IntN(100_000)), reference))
+			}
+			batches[offset] = chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))
 		}
-		batches = append(batches, chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...))))
-		if len(batches)*rowCount*20 >= transferCount || remainingCount <= rowCount {
-			slices, batches = append(slices, types.NewSlice(batches)), nil
-		}
+		bundles[index] = fixture.SignBundle(0, batches)
 	}
-	return types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, nil, nil)
+	var blockSlices []*types.Slice
+	for chunk := range slices.Chunk(bundles, sliceBundleCount) {
+		blockSlices = append(blockSlices, types.NewBundleSlice(chunk))
+	}
+	return types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, blockSlices, nil, nil)
 }
 
 func getLiveHeapMB() float64 {
@@ -63,30 +67,37 @@ func getLiveHeapMB() float64 {
 	return float64(statistics.HeapAlloc) / 1e6
 }
 
-// BenchmarkBlock times each phase of a block. Run it with -benchtime 150x or more, to fill the window.
+// BenchmarkBlock times each stage of a block, from the bytes of its slices. Run it with -benchtime 150x or more, to fill the window.
 func BenchmarkBlock(b *testing.B) {
-	for _, size := range [][2]int{{1_000_000, 15_000}, {1_000_000, 300_000}, {10_000_000, 15_000}} {
+	for _, size := range [][2]int{{1_000_000, 30_000}, {1_000_000, 750_000}, {10_000_000, 100_000}} {
 		b.Run(fmt.Sprintf("accounts=%d/transfers=%d", size[0], size[1]), func(b *testing.B) {
 			fixture, random := newLargeFixture(size[0]), rand.New(rand.NewPCG(2, 2))
 			heapBefore, state := getLiveHeapMB(), fixture.NewState()
-			var slicing, finishing, committing, slowestCommit time.Duration
-			for b.Loop() {
-				block := newZipfBlock(fixture, state, random, size[1])
-				start, execution := time.Now(), state.BeginBlock()
-				for _, slice := range block.Slices {
-					requireNoError(b, execution.AddSlice(slice))
-				}
-				sliced, result, finished := time.Now(), chaintest.Must(execution.Finish(block)), time.Now()
-				state.Commit(result)
-				slicing, finishing, committing = slicing+sliced.Sub(start), finishing+finished.Sub(sliced), committing+time.Since(finished)
-				slowestCommit = max(slowestCommit, time.Since(finished))
+			durations, stageStart := map[string]time.Duration{}, time.Now()
+			endStage := func(stage string) {
+				now := time.Now()
+				durations[stage], stageStart = durations[stage]+now.Sub(stageStart), now
 			}
-			transferCount := float64(b.N * size[1])
+			for b.Loop() {
+				block, execution := newZipfBlock(fixture, state, random, size[1]), state.BeginBlock()
+				stageStart = time.Now()
+				for _, sent := range block.Slices {
+					hash, bundles := types.HashPart(sent.Bytes)
+					endStage("1-hash")
+					slice := chaintest.Must(types.DecodeHashedSlice(sent.Bytes, hash, bundles))
+					endStage("2-decode")
+					requireNoError(b, execution.AddSlice(slice))
+					endStage("4-execute")
+				}
+				result := chaintest.Must(execution.Finish(block))
+				endStage("5-finish")
+				state.Commit(result)
+				endStage("6-commit")
+			}
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(float64(slicing)/transferCount, "slice-ns/transfer")
-			b.ReportMetric(float64(finishing)/transferCount, "finish-ns/transfer")
-			b.ReportMetric(float64(committing)/transferCount, "commit-ns/transfer")
-			b.ReportMetric(slowestCommit.Seconds()*1000, "slowest-commit-ms")
+			for stage, duration := range durations {
+				b.ReportMetric(float64(duration)/float64(b.N*size[1]), stage+"-ns/transfer")
+			}
 			b.ReportMetric(getLiveHeapMB()-heapBefore, "state-MB")
 			runtime.KeepAlive([]any{state, fixture})
 		})

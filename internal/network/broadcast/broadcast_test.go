@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -183,7 +184,7 @@ func TestFalseKeysAndFalseDataDoNotBlockTheTruePart(t *testing.T) {
 		fetcher.Fetch(1, []types.Hash{part.Hash}, []transport.PeerID{holder.self, faulty.self}, 0)
 		cluster.scheduler.RunFor(time.Millisecond)
 		fetcher.HandleMessage(faulty.self, (&message{tree: noTree, partResponses: []partResponse{{hash: part.Hash, body: content}}}).encode())
-		if cluster.scheduler.RunFor(10 * time.Second); len(fetcher.parts) != index+1 || crypto.HashBytes(fetcher.parts[index].Data) != part.Hash {
+		if cluster.scheduler.RunFor(10 * time.Second); len(fetcher.parts) != index+1 || !bytes.Equal(fetcher.parts[index].Data, part.Data) {
 			t.Fatalf("after the answer %+v, %d parts were delivered", content, len(fetcher.parts))
 		}
 	}
@@ -233,7 +234,7 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 		cluster.scheduler.RunFor(time.Second)
 		for _, part := range slices.Concat(cluster.nodes[0].parts, cluster.nodes[1].parts) {
-			if crypto.HashBytes(part.Data) != part.Hash {
+			if hash, _ := types.HashPart(part.Data); hash != part.Hash {
 				t.Fatalf("part %s was delivered with other data", part.Hash)
 			}
 		}
