@@ -22,7 +22,7 @@ The higher header does not hold the round of its parent. So an equivocation and 
 | Name the signers of both commits | It names the honest validator of the run above |
 | Add the higher block's participation aggregate | That is a confirm, and an honest validator can confirm another block than it precommitted |
 | Put the parent's round into the context | One block can have commits of several rounds, so honest nodes would disagree on the context |
-| Allow the parent's commit in a commit proof | The forger omits it. An honest source can already give it as the further proof |
+| Allow the parent's commit in a commit proof | **Built for protocol 4.** It was first rejected because a forger omits it, but an independent review noted that the higher proof is as often the honest one. `GetCommit` adds it, except at the first height of an epoch, where a checkpoint may lack the parent's set |
 | Require it | The forger's bare commit becomes `invalid`, which hides the fork and still names nobody |
 
 One further proof, or any node of the other branch, attributes it. `TestCommitsOfAdjacentHeightsProveAForkAndOneFurtherProofNamesAThird` shows the limit.

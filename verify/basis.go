@@ -31,7 +31,12 @@ type Basis struct {
 
 // isInHistory reports whether the anchor's block covers all that branch proves. The caller has verified branch from the anchor.
 func (a *Anchor) isInHistory(branch *Branch) bool {
-	_, isFound := a.checkpoint.Block.findAncestor(branch.finalHeight + types.Height(len(branch.finals)-1))
+	last := branch.finals[len(branch.finals)-1]
+	lastHeight := last.Height
+	if last.Type == types.Confirm {
+		lastHeight++
+	}
+	_, isFound := a.checkpoint.Block.findAncestor(lastHeight)
 	return isFound
 }
 

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Branch is the verified certificates that lead from the trust anchor to one block: the commit of
-// each cutoff header that its light client followed, and then those of the block itself.
+// each cutoff header that its light client followed, and then those of the block itself, which its parent's commit may precede.
 type Branch struct {
 	client      *LightClient
 	cutoffs     []*verifiedStatement
@@ -70,7 +71,16 @@ func (f *ProofFile) VerifyBranch(anchor *Anchor) (*Branch, error) {
 	if confirmation := f.GetConfirmation(); confirmation != nil {
 		return client.NewConfirmedBranch(confirmation)
 	}
-	return client.NewBranch(&f.Header.Context, f.GetStatements()...)
+	branch, err := client.NewBranch(&f.Header.Context, f.GetStatements()...)
+	if err != nil || f.Parent == nil {
+		return branch, err
+	}
+	parent, err := client.newVerifiedCertificate(&f.Parent.Header.Context, f.Parent.Header.GetCommit(f.Parent.Commit))
+	if err != nil {
+		return nil, err
+	}
+	branch.finals = slices.Insert(branch.finals, 0, parent)
+	return branch, nil
 }
 
 // GetHeight returns the height of the branch's block.

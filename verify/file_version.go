@@ -16,6 +16,9 @@ func listContexts(epochProofs []*types.EpochProof, others ...*types.Context) (co
 }
 
 func (f *ProofFile) listContexts() []*types.Context {
+	if f.Parent != nil {
+		return listContexts(f.EpochProofs, &f.Header.Context, &f.Parent.Header.Context)
+	}
 	if f.Receipt == nil {
 		return listContexts(f.EpochProofs, &f.Header.Context)
 	}

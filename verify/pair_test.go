@@ -63,7 +63,7 @@ func TestGenesisWithAMissingRepeatedOrDifferentlyCasedMemberIsRefused(t *testing
 // and in the second case an honest validator can have signed both. The round of the parent's commit decides.
 func TestCommitsOfAdjacentHeightsProveAForkAndOneFurtherProofNamesAThird(t *testing.T) {
 	for round, expectedClass := range []types.EvidenceClass{types.Equivocation, types.Amnesia} {
-		chain := proofchain.New(types.NewDefaultParameters(), 1, 1, 1, 1)
+		chain := proofchain.NewWithProtocol(types.Protocol4, types.NewDefaultParameters(), 1, 1, 1, 1)
 		other, anchor := chain.Clone(), newChainAnchor(t, chain)
 		other.AppendBlock(proofchain.NewOutcome("INV-1", 1))
 		other.AppendBlock()
@@ -77,6 +77,11 @@ func TestCommitsOfAdjacentHeightsProveAForkAndOneFurtherProofNamesAThird(t *test
 		}
 		if verdict := verify.CheckProofs(anchor, lower, chain.NewCommitFile(1).Encode()); verdict.Class != expectedClass.String() {
 			t.Errorf("round %d: the commits of height 1 have class %q, expected %s", round, verdict.Class, expectedClass)
+		}
+		withParent := chain.NewCommitFile(2)
+		withParent.Parent = &parent.CommitProof
+		if verdict := verify.CheckProofs(anchor, lower, withParent.Encode()); verdict.Class != expectedClass.String() || verdict.NamesOverAThird() != (round == 0) {
+			t.Errorf("round %d: with the parent's commit, got %s, expected %s", round, verdict.EncodeJSON(), expectedClass)
 		}
 		for _, further := range []*verify.ProofFile{other.NewCommitFile(2), other.NewReceiptFile(1, 0)} {
 			if verdict := verify.CheckProofs(anchor, further.Encode(), higher); !verdict.NamesOverAThird() {

@@ -8,6 +8,9 @@ type ProofFile struct {
 	// EpochProofs lead from the trust anchor to the epoch of the header.
 	EpochProofs []*types.EpochProof `json:"epoch_proofs"`
 	CommitProof
+	// Parent is the commit of the previous height, which attributes a fork at that height. Only a file of CommitKind
+	// for which CanHaveParent holds can have it.
+	Parent *CommitProof `json:"parent,omitempty"`
 	// Receipt is set exactly in a file of ReceiptKind.
 	Receipt *Receipt `json:"receipt,omitempty"`
 }
@@ -20,6 +23,11 @@ func (c *LightClient) NewCommitFile(commit *CommitProof) *ProofFile {
 	}
 	file.Version = file.GetRequiredVersion()
 	return file
+}
+
+// CanHaveParent reports whether the header is of protocol 4 or later, and has its parent in its own epoch.
+func (f *ProofFile) CanHaveParent(length types.EpochLength) bool {
+	return f.Header.Context.Version >= types.ContextVersion4 && !length.IsFirstHeight(f.GetHeight())
 }
 
 // NewReceiptFile returns the file that proves outcome from the light client's anchor. The range of
@@ -50,6 +58,9 @@ func DecodeProofFile(data []byte) (*ProofFile, error) {
 	}
 	if (file.Kind == ReceiptKind) != (file.Receipt != nil) {
 		return nil, newInvalidError("a file has the member receipt exactly if its kind is receipt; this one has kind %s", file.Kind)
+	}
+	if file.Kind == ReceiptKind && file.Parent != nil {
+		return nil, newInvalidError("a receipt has the member parent")
 	}
 	return file, nil
 }
@@ -85,7 +96,7 @@ func (f *ProofFile) verifyFromSelectedAnchor(anchor *Anchor) (*LightClient, erro
 		return nil, err
 	}
 	if f.Receipt == nil {
-		err = client.VerifyCommit(&f.Header, f.Commit)
+		err = f.verifyCommits(client)
 	} else {
 		err = f.verifyReceipt(client)
 	}
@@ -93,6 +104,19 @@ func (f *ProofFile) verifyFromSelectedAnchor(anchor *Anchor) (*LightClient, erro
 		return nil, err
 	}
 	return client, nil
+}
+
+func (f *ProofFile) verifyCommits(client *LightClient) error {
+	if err := client.VerifyCommit(&f.Header, f.Commit); err != nil || f.Parent == nil {
+		return err
+	}
+	if !f.CanHaveParent(client.anchor.GetEpochLength()) {
+		return newInvalidError("the commit proof of height %d has the member parent, but precedes protocol 4 or starts an epoch", f.GetHeight())
+	}
+	if f.Parent.GetHeight()+1 != f.GetHeight() || f.Parent.Header.GetHash() != f.Header.Context.ParentHash {
+		return newInvalidError("the member parent is not the parent of the header of height %d", f.GetHeight())
+	}
+	return client.VerifyCommit(&f.Parent.Header, f.Parent.Commit)
 }
 
 func (f *ProofFile) verifyReceipt(client *LightClient) error {

@@ -1,5 +1,5 @@
 /** Commit proofs, receipts and account proofs. */
-import type { Anchor } from "./anchor.js";
+import { getEpoch, type Anchor } from "./anchor.js";
 import { EpochChain, type VerifiedStatement } from "./certificates.js";
 import { createConfirm, createPrecommit, hashAccount, hashBlock, hashContext, hashOutcome, hashState } from "./encoding.js";
 import { requireValid } from "./errors.js";
@@ -17,7 +17,7 @@ export interface VerifiedProof {
   readonly verdict: Verdict;
   readonly isInHistory: boolean;
   readonly cutoffs: readonly VerifiedStatement[];
-  /** The commit certificate, then the confirm certificate or the successor's commit if the file has one. */
+  /** The parent's commit if the file has it, the commit certificate, then the confirm certificate or the successor's commit if the file has one. */
   readonly blockCertificates: readonly VerifiedStatement[];
   readonly receipt: ProvenReceipt | undefined;
 }
@@ -68,6 +68,20 @@ function verifyAccount(anchor: Anchor, file: ProofFile<"account">): NonNullable<
   };
 }
 
+function verifyParent(anchor: Anchor, chain: EpochChain, { header, parent }: ProofFile<"commit">): VerifiedStatement | undefined {
+  if (!parent) return undefined;
+  const { height, version = 1n, parent_hash: parentHash } = header.context;
+  requireValid(
+    version >= 4n && height > 1n && getEpoch(anchor, height - 1n) === getEpoch(anchor, height),
+    "the proof has the member parent, but precedes protocol 4 or starts an epoch",
+  );
+  requireValid(
+    parent.header.context.height + 1n === height && hashBlock(createPrecommit(parent.header, parent.commit.round)) === parentHash,
+    "the member parent is not the parent of the header",
+  );
+  return chain.verifyCommit(parent.header, parent.commit);
+}
+
 /** Verifies a file of the anchor's chain, or throws a ProofError. */
 export function verifyProof(
   anchor: Anchor,
@@ -85,6 +99,7 @@ export function verifyProof(
     requireValid(isNext, "next_context does not have the header as its parent");
   }
   const commit = chain.verifyCommit(file.header, file.commit);
+  const parent = file.kind === "commit" ? verifyParent(anchor, chain, file) : undefined;
   const confirm =
     confirmation?.confirm &&
     chain.verifyCertificate(context, { ...createConfirm(context, confirmation.next_context), ...confirmation.confirm });
@@ -115,6 +130,6 @@ export function verifyProof(
       confirmedHash: hashContext(confirmation.next_context),
       outcome: verdict.outcome,
     };
-  const blockCertificates = [commit, confirm, successor].filter((certificate) => certificate !== undefined);
+  const blockCertificates = [parent, commit, confirm, successor].filter((certificate) => certificate !== undefined);
   return { verdict, isInHistory, cutoffs: chain.cutoffs, blockCertificates, receipt };
 }

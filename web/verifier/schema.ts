@@ -303,7 +303,11 @@ const confirmationMembers = {
   successor: createOptionalDecoder(createObjectDecoder({ payload, commit })),
 };
 const proofDecoders = {
-  commit: createObjectDecoder({ ...createEnvelopeMembers("commit"), ...commitMembers }),
+  commit: createObjectDecoder({
+    ...createEnvelopeMembers("commit"),
+    ...commitMembers,
+    parent: createOptionalDecoder(createObjectDecoder({ header, commit })),
+  }),
   receipt: createObjectDecoder({
     ...createEnvelopeMembers("receipt"),
     ...commitMembers,
@@ -349,7 +353,8 @@ function listContexts(file: ProofFile<ProofKind>): (Context | undefined)[] {
   const listCutoffs = (proofs: readonly EpochProof[]) => proofs.map((proof) => proof.header.context);
   if (file.kind === "evidence")
     return [...listCutoffs([...file.first.epoch_proofs, ...file.second.epoch_proofs]), file.first_context, file.second_context];
-  return [...listCutoffs(file.epoch_proofs), file.header.context, findConfirmation(file)?.next_context];
+  const otherContext = file.kind === "commit" ? file.parent?.header.context : findConfirmation(file)?.next_context;
+  return [...listCutoffs(file.epoch_proofs), file.header.context, otherContext];
 }
 
 /** Decodes a proof file whose kind is one of `kinds`. */

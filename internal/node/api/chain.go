@@ -34,7 +34,14 @@ func (s *service) GetCommit(ctx context.Context, request *connect.Request[zuvaro
 		if err := getCall(ctx).enterLane(ctx, readLane, 0); err != nil {
 			return nil, err
 		}
-		response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
+		file := s.LightClient.NewCommitFile(commit)
+		if file.CanHaveParent(s.LightClient.GetAnchor().GetEpochLength()) {
+			// The proof is complete without the parent, which a node that joined at this height lacks.
+			if parent, err := s.readCommit(ctx, height-1); err == nil {
+				file.Parent = parent
+			}
+		}
+		response.ProofFile = string(file.Encode())
 	}
 	return connect.NewResponse(response), nil
 }

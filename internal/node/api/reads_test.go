@@ -240,6 +240,9 @@ func TestPublicDataNeedsNoCredential(t *testing.T) {
 		if verdict := node.checkProofFile(commit.ProofFile); verdict.Result != verify.Valid || verdict.Height != expected {
 			t.Errorf("commit of height %d has the verdict %+v", requested, verdict)
 		}
+		if file := chaintest.Must(verify.DecodeProofFile([]byte(commit.ProofFile))); (file.Parent != nil) != (expected > 1) {
+			t.Errorf("commit of height %d has the parent %v", expected, file.Parent)
+		}
 	}
 	for offset, expectedCount := range []int{1, 0, 0} {
 		if proofs := chaintest.Must(callMethod(node.chain.ListEpochProofs, &zuvarov1.ListEpochProofsRequest{Offset: uint64(offset)})); len(proofs.EpochProofs) != expectedCount {

@@ -20,6 +20,25 @@ func newProtocol4Chain(powers []types.Power) *proofchain.Chain {
 	return newPaymentChain(chain)
 }
 
+// newCommitWithParent returns the commit proof of height as a node serves it.
+func newCommitWithParent(chain *proofchain.Chain, height types.Height) *verify.ProofFile {
+	file := chain.NewCommitFile(height)
+	file.Parent = new(chain.Blocks[height-2].CommitProof)
+	return file
+}
+
+func (g *generator) addParentCases(upgraded *proofchain.Chain) {
+	g.addFile(verify.Valid, "commit-with-parent", "The parent has version 2.", newCommitWithParent(upgraded, protocol4Height))
+	g.addFile(verify.Invalid, "parent-before-protocol-4", "The header has version 2.", newCommitWithParent(upgraded, protocol4Height-1))
+	g.addFile(verify.Invalid, "parent-of-another-epoch", "The header starts an epoch.", newCommitWithParent(upgraded, 2*epochLength+1))
+	g.addAlterations(verify.Invalid, func() *verify.ProofFile { return newCommitWithParent(upgraded, protocol4Height+1) },
+		alteration{"parent-is-grandparent", "Both commits are valid.", func(f *verify.ProofFile) { f.Parent = &upgraded.Blocks[protocol4Height-2].CommitProof }},
+		alteration{"parent-without-signatures", "The parent's round is not the signed one.", func(f *verify.ProofFile) { f.Parent.Commit.Round++ }},
+		alteration{"receipt-with-parent", "Only a commit proof has a parent.", func(f *verify.ProofFile) {
+			f.Kind, f.Receipt = verify.ReceiptKind, upgraded.NewReceiptFile(protocol4Height+1, 0).Receipt
+		}})
+}
+
 // addProtocol4Cases adds the cases with version 4 contexts, and returns their encodings.
 func (g *generator) addProtocol4Cases() []encoding {
 	const genesisName, defaultWorkName = "genesis-4.json", "genesis-4-default-work.json"
@@ -36,6 +55,7 @@ func (g *generator) addProtocol4Cases() []encoding {
 	g.addData(verify.Untrusted, defaultWorkName, "block-work-changes-the-chain-id", "The two genesis files differ only in max_block_work.", commit)
 
 	upgraded := newProtocol4Chain(genesisPowers)
+	g.addParentCases(upgraded)
 	g.addFile(verify.Valid, "protocol-4-upgrade-commit", "The commit proof of the upgrade height has version 2.", upgraded.NewCommitFile(protocol4Height-1))
 	g.addFile(verify.Valid, "protocol-4-upgrade-receipt", "Its receipt has version 4, because next_context has.", upgraded.NewReceiptFile(protocol4Height-1, 0))
 	g.addAlterations(verify.Invalid, func() *verify.ProofFile { return upgraded.NewCommitFile(protocol4Height) },
@@ -83,6 +103,13 @@ func (g *evidenceGenerator) addProtocol4Cases() {
 		upgraded.NewReceiptFile(protocol4Height-1, 0).Encode(), upgraded.NewCommitFile(protocol4Height).Encode())
 	g.addData(expectCulprits(types.Lunatic, protocol4Height, 60, allNames...), GenesisName, "contexts-of-versions-2-and-4", "The contexts differ only in their version.",
 		upgraded.NewCommitFile(protocol4Height).Encode(), notUpgraded.NewCommitFile(protocol4Height).Encode())
+	forged := upgraded.NewCommitFile(protocol4Height)
+	forged.Header.Payload.TransactionRoot[0] ^= 1
+	forged.Commit = upgraded.SignCommit(&forged.Header, upgraded.Genesis.Validators)
+	g.addData(expectCulprits(types.Equivocation, protocol4Height, 60, allNames...), GenesisName, "commit-against-a-parent", "The higher proof has its parent's commit.",
+		forged.Encode(), newCommitWithParent(upgraded, protocol4Height+1).Encode())
+	g.addData(withFurtherProof(expectFork(types.BrokenParentLink, protocol4Height), protocol4Height, protocol4Height+2), GenesisName, "commit-below-a-parent",
+		"The parent of the higher proof has another parent.", forged.Encode(), newCommitWithParent(upgraded, protocol4Height+2).Encode())
 	for index, name := range []string{"version-4-denies-version-4-handover", "version-4-denies-version-2-handover"} {
 		chain, retired := newHandoverChains(evidencePowers, proofchain.NewValidatorSet(20, 1, 1, 1), handoverHeight+types.Height(index))
 		g.addData(expectCulprits(types.Lunatic, handoverHeight, 60, allNames...), GenesisName, name, "The retired set signed the handover and its denial.",
