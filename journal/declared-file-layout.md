@@ -47,3 +47,12 @@ A marker in a later column, or a word such as `PAID` before a reference, is a ch
 Two exemptions of the first version were wrong, and an independent test found both. `REM` was a marker only before a space, to spare
 `REM-1`, so `REM:INV-1` paid again; now any character that ends the word belongs to the marker, and `REM-` can be declared literal.
 A space after the comma was taken as proof of two cells, so `4, 75` paid 4.00; now only quotes around the amount prove that.
+
+A second independent test found four more, each a guess that had survived:
+
+| Guess | Counterexample | Now |
+|---|---|---|
+| Digits before a word of over three letters start a memo | `4,75 Euro` paid 4.00 | Only an ordinal suffix is exempt. `500,3 chairs` needs `fixed_cell_count` |
+| A fraction longer than the asset's is no fraction | `4,7500` from a four-place export | Trailing zeros do not count |
+| Any later row may decide the decimal separator | `1.250` KWD paid 1250 in the whole file, and 1.250 in a cut copy | A later row cannot override the default |
+| Every marker is a line comment | With the advised prefixes `/*` and `*/`, the rows between them were paid | A block opener is never skipped |

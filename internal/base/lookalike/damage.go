@@ -38,6 +38,7 @@ var (
 
 	numericDatePattern   = regexp.MustCompile(`^(\d{1,4})([-/]|\. ?)(\d\d?)([-/]|\. ?)(\d{1,4})\.?` + timePattern)
 	namedMonthPattern    = regexp.MustCompile(`^(?:\d\d?(?:[-/.]|\. )(\pL+)\.?(?:[-/. ]\d\d(?:\d\d)?)?|(\pL+)(?:\.?[-/ ]|\.)\d\d)` + timePattern)
+	longDatePattern      = regexp.MustCompile(`^(?:\pL+, )?(?:\d\d?\.? (\pL+)\.?,?|(\pL+)\.? \d\d?,) (?:19|2\d)\d\d` + timePattern)
 	eastAsianDatePattern = regexp.MustCompile(`^(\d{4}[年년] ?\d\d?[月월]|(\d{4}[年년] ?)?\d\d?[月월] ?\d\d?[日일])$`)
 
 	// accentedWordEndPattern matches a word's accented last letter before punctuation, as in NESTLÉ’S. In Windows-1252
@@ -59,6 +60,9 @@ var (
 		oct okt out ott paź окт
 		nov lis ноя
 		dec dez déc dic des gru дек`)
+	// fullMonthNames has those of English, German and French that monthNames lacks.
+	fullMonthNames = strings.Fields(`january february march april june july august september october november december
+		januar februar märz juni juli oktober dezember janvier février avril juillet septembre octobre novembre décembre`)
 	// wordLikeMonthNames start ordinary series of references, such as out-28, so they count only after a day.
 	wordLikeMonthNames = []string{"out", "set", "gen"}
 )
@@ -75,7 +79,7 @@ func CheckDamage(reference string) error {
 		return ErrExponent
 	case IsLongNumber(reference) && strings.Trim(reference[spreadsheetDigitCount:], "0") == "":
 		return ErrRounded
-	case isFormattedDate(reference):
+	case isFormattedDate(reference) || isLongDate(reference):
 		return ErrDate
 	case IsMisdecoded(reference):
 		return ErrMisdecoded
@@ -100,6 +104,15 @@ func IsLongNumber(reference string) bool {
 }
 
 func isNotDigit(character rune) bool { return character < '0' || character > '9' }
+
+// isLongDate reports whether text is a date in words, such as "9 Jan 2027" or "January 9, 2027".
+func isLongDate(text string) bool {
+	if strings.Count(text, " ") < 2 || (!strings.Contains(text, " 2") && !strings.Contains(text, " 19")) {
+		return false
+	}
+	parts := longDatePattern.FindStringSubmatch(text)
+	return parts != nil && (isMonthName(parts[1]+parts[2]) || slices.Contains(fullMonthNames, strings.ToLower(parts[1]+parts[2])))
+}
 
 // isFormattedDate reports whether text is a date in the format of a locale. ISO 8601 is the form of originals.
 func isFormattedDate(text string) bool {

@@ -16,6 +16,7 @@ func TestCheckDamage(t *testing.T) {
 			"15-Mar", "15. Mär", "Feb-27", "08/01/2027", "1/8/27", "09.01.2027", "8-1-2027", "9.1.2027", "8. 1. 2027", "2027/1/10", "2027.01.08.",
 			"2027-1-8", "feb-27", "mars-27", "févr.-27", "15-janv.", "15.мар", "янв.27", "1/8/2027 14:30:15", "1/8/2027 2:30 PM", "3月15日",
 			"1/0/1900", "00.01.1900", "15-out", "27-01-2042", "01/02/3456", "30.12.1899",
+			"9 Jan 2027", "Jan 9, 2027", "9 January 2027", "September 30, 2027", "9. März 2027", "9 février 2027", "9 janv. 2027", "Saturday, January 9, 2027",
 		},
 		lookalike.ErrMisdecoded: {"MÃ¼ller-1", "M√ºller-1", "MĂĽller-2", "MГјller", "РЎС‡РµС‚-1", "MÃ¼ller-Ã", "voilÃ\u00a0", "M\uFFFDller",
 			"BucureÈ™ti", "BUCUREÈ˜TI", "Î”-1", "Há»“-1", "CÅ’UR", "NESTLÃ‰â€™S 4", "PERÃ’"},
@@ -24,6 +25,7 @@ func TestCheckDamage(t *testing.T) {
 			"1-2/2027", "7731/1/10", "123456789012345", "123456789012345678", "012345678901234500", "12E3", "#1234",
 			"Müller-à", "l’école", "IRMÃ", "Счет-1", "Łódź", "Größe", "Wien–Österreich", "out-28", "set-12", "gen-01", "請求書-1",
 			"NESTLÉ’S 4", "NESTLÉ’S CAFÉ", "CAFÉ–12", "NESCAFÉ® 7", "SOCIÉTÉ’S", "MALMÖ–3", "TROMSØ’S", "Gruß–1", "JOSÉ\u00a04", "27-01-0042", "1/27/0042", "03.12.1042",
+			"9 Marketing 2027", "Invoice 9, 2027", "Rent January 2027", "March 2027", "9 Jan 2027 rent",
 		},
 	} {
 		for _, reference := range references {

@@ -14,6 +14,13 @@ import (
 // linePreviewSize bounds the start of a line that is examined before the line is parsed as CSV.
 const linePreviewSize = 512
 
+// blockOpeners start a comment whose further lines have no prefix, and so would be paid.
+var blockOpeners = []string{"/*", "<!--", "<#", "(*", "{-", "#|", "'''"}
+
+func opensBlockComment(text string) bool {
+	return slices.ContainsFunc(blockOpeners, func(opener string) bool { return strings.HasPrefix(strings.TrimLeft(text, " "), opener) })
+}
+
 func isAlphanumeric(character rune) bool {
 	return unicode.IsLetter(character) || unicode.IsDigit(character)
 }
@@ -42,7 +49,7 @@ func (t *tableReader) hasCommentPrefix(text string) bool {
 		rest, hasPrefix := strings.CutPrefix(strings.TrimLeft(text, " "), prefix)
 		last, _ := utf8.DecodeLastRuneInString(prefix)
 		next, size := utf8.DecodeRuneInString(rest)
-		return hasPrefix && (!isAlphanumeric(last) || size == 0 || unicode.IsSpace(next))
+		return hasPrefix && !opensBlockComment(text) && (!isAlphanumeric(last) || size == 0 || unicode.IsSpace(next))
 	})
 }
 
@@ -111,6 +118,9 @@ func (t *tableReader) formatLiteralDeclaration(marker string) string {
 func (t *tableReader) addCommentAdvice(err error) error {
 	cell := t.current.getCell(t.firstCellIndex)
 	marker := t.current.unparsedMarker + findMarker(cell)
+	if opensBlockComment(marker) {
+		return fmt.Errorf("%w. A block comment cannot be skipped; delete its lines, or start each with a comment prefix", err)
+	}
 	// A sign or a currency symbol is part of a quantity; skipping such rows would drop payments.
 	isSignedQuantity := t.isDeclarable && t.firstCellIndex == t.cellIndexes[t.quantityColumn] && marker != "#" && utf8.RuneCountInString(marker) == 1
 	if !t.isDeclarable || len(marker) > linePreviewSize || isSignedQuantity || strings.Trim(marker, `'"=`) == "" ||

@@ -82,7 +82,7 @@ func TestContradictoryLayoutIsRefused(t *testing.T) {
 }
 
 func TestCommentedRowIsNeverPaid(t *testing.T) {
-	for _, marker := range []string{"#", "# ", " #", "##", "//", "-- ", "REM ", "rem\t", ";", "%", "!", "* ", "/*", "<!--", "::", "＃", "'#",
+	for _, marker := range []string{"#", "# ", " #", "##", "//", "-- ", "REM ", "rem\t", ";", "%", "!", "* ", "::", "＃", "'#",
 		"REM:", "Rem-", "REM.", "REM: ", "REM#", "@REM ", "'REM ", "REM\u00a0"} {
 		for _, format := range []string{
 			referenceFirstHeader + "%sINV-1,1,2,5,USD\nb,1,2,3,USD\n",
@@ -95,6 +95,16 @@ func TestCommentedRowIsNeverPaid(t *testing.T) {
 		} {
 			text := fmt.Sprintf(format, marker)
 			expectRows(t, text, applyAdvice(t, text, "comment_prefixes"), "3:b:300:")
+		}
+	}
+}
+
+func TestBlockCommentRefusesTheFile(t *testing.T) {
+	for opener, closer := range map[string]string{"/*": "*/", "<!--": "-->", "<#": "#>", "(*": "*)", "{-": "-}", "#|": "|#", "'''": "'''"} {
+		text := referenceFirstHeader + opener + "\nINV-1,1,2,5,USD\n" + closer + "\nb,1,2,3,USD\n"
+		for _, prefixes := range [][]string{nil, {opener, closer}, {opener[:1], closer[:1]}} {
+			_, err := readTransfers(text, Options{Declared: client.FileLayout{CommentPrefixes: prefixes}})
+			expectRefusal(t, err, 2, "block comment")
 		}
 	}
 }

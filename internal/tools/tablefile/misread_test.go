@@ -39,7 +39,7 @@ func TestSplitAmountWithASuffixIsRefused(t *testing.T) {
 	expectRefusals(t, append(cases, refusalCase{amountLastHeader + "memo\n1,2,USD,a,4,750.00 USD,\n", 2, "7 cells"}))
 	_, err := ReadAccounts(strings.NewReader("account,firm,asset,balance,note\n1,a,USD,4,750.00 USD\n"), Options{})
 	expectRefusal(t, err, 2, "one number")
-	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo\n1,2,USD,a,4.00,750 chairs\n1,2,USD,b,4,12 High Street\n": 800})
+	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo\n1,2,USD,a,4.00,750 chairs\n1,2,USD,b,4,1201 High Street\n": 800})
 	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo\n1,2,USD,a,4,2026-12-01\n1,2,USD,b,4,3f2a9c1e\n": 800})
 }
 
@@ -138,8 +138,22 @@ func TestWholeAmountIsPaidIfTheRowHasNoOtherReading(t *testing.T) {
 		"debit_account,credit_account,amount,reference,asset,memo\n1,2,500,12,KWD,rent\n":    500000,
 		amountLastHeader + "memo\n1,2,JPY,a,500,12\n":                                        500,
 	}
-	for _, memo := range []string{"2027 annual fee", "1st instalment", "2nd", "3 chairs", "100 chairs", "10% deposit", "1000", "-"} {
+	for _, memo := range []string{"2027 annual fee", "1st instalment", "2nd", "1001", "-"} {
 		totals[amountLastHeader+"description\n1,2,USD,a,500,"+memo+"\n"] = 50000
 	}
 	expectTotals(t, totals)
+}
+
+func TestDigitsThatFitTheAmountAreAmbiguousWhateverFollows(t *testing.T) {
+	cases := []refusalCase{{"debit_account,credit_account,asset,amount,reference,memo\n1,2,JPY,1250,00,INV-1\n", 2, "one number"}}
+	for _, memo := range []string{"7500", "75 US$", "75 Euro", "75dollars", "75 incl. VAT", "5 million", "3 chairs", "10% deposit"} {
+		cases = append(cases, refusalCase{amountLastHeader + "memo\n1,2,USD,a,4," + memo + "\n", 2, "one number"})
+	}
+	expectRefusals(t, cases)
+}
+
+func TestLaterRowCannotOverrideTheDecimalPointOfACommaSeparatedFile(t *testing.T) {
+	const firstRow = paymentHeader + "1,2,1.250,KWD,a\n"
+	expectRefusals(t, []refusalCase{{firstRow + "1,2,1.000.000,JPY,b\n", 2, "ambiguous"}, {firstRow + "1,2,\"2.000,5\",KWD,b\n", 2, "ambiguous"}})
+	expectTotals(t, map[string]types.Amount{firstRow: 1250, firstRow + "1,2,0.5,KWD,b\n": 1750})
 }

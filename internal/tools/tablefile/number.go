@@ -111,6 +111,8 @@ func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, erro
 	}
 	withPoint, isPointValid := splitDecimal(text, '.')
 	withComma, isCommaValid := splitDecimal(text, ',')
+	// The documented format: "1.234" in a comma-separated file, for an asset with three decimal places.
+	hasDefaultReading := t.layout.Separator == ',' && withPoint.fraction != "" && decimalPlaces >= len(withPoint.fraction)
 	switch {
 	case !isPointValid && !isCommaValid:
 		return decimal{}, describeInvalidNumber(text)
@@ -122,9 +124,13 @@ func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, erro
 	case isPointValid && isCommaValid && withPoint == withComma:
 		return withPoint, nil
 	case t.findDecimalSeparator():
+		if hasDefaultReading && t.layout.DecimalSeparator != '.' {
+			// Without the later line, as in a truncated copy, this row would pay a thousandth.
+			return decimal{}, fmt.Errorf("is ambiguous: line %d has a decimal comma, but a comma-separated file has decimal points by default; "+
+				"remove the digit grouping, or pass %s", t.decimalLine, t.formatDecimalDeclaration())
+		}
 		return t.readDecimal(text, decimalPlaces)
-	case t.layout.Separator == ',' && withPoint.fraction != "" && decimalPlaces >= len(withPoint.fraction):
-		// The documented format: "1.234" in a comma-separated file, for an asset with three decimal places.
+	case hasDefaultReading:
 		t.usesDefaultSeparator = true
 		return withPoint, nil
 	default:

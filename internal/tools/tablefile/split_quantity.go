@@ -10,11 +10,8 @@ import (
 // maxQuantityCellCount is the number of cells that the commas of the largest quantity make.
 const maxQuantityCellCount = 10
 
-var (
-	// unitPattern matches what can follow an amount: symbols, one abbreviation, or a remark in parentheses.
-	unitPattern    = regexp.MustCompile(`^\PL*(\pL{1,3}\.?)?$|^\pZ*\(`)
-	ordinalPattern = regexp.MustCompile(`(?i)^(st|nd|rd|th)\b`)
-)
+// ordinalPattern matches the only suffix that shows that the digits before it are no part of an amount.
+var ordinalPattern = regexp.MustCompile(`(?i)^(st|nd|rd|th)\b`)
 
 // isQuantityBare reports whether the quantity of the record that was just read may lack quotes, and is followed by a
 // comma and another cell.
@@ -51,18 +48,12 @@ func (t *tableReader) checkSplitQuantity(decimalPlaces int) error {
 		if asset, isDeclared := t.assets[assetCode]; isDeclared {
 			decimalPlaces = int(asset.GetDecimals())
 		}
-		isNumber := strings.Contains(joined, ".") || isUnit(cells[last][len(number):], assetCode)
-		if isValid && isNumber && (isGrouped || len(withComma.fraction) <= decimalPlaces) {
+		isNumber := strings.Contains(joined, ".") || !ordinalPattern.MatchString(cells[last][len(number):])
+		if isValid && isNumber && (isGrouped || len(strings.TrimRight(withComma.fraction, "0")) <= decimalPlaces) {
 			return t.newSplitError(strings.Join(cells[first:last+1], ","))
 		}
 	}
 	return nil
-}
-
-// isUnit reports whether the digits before suffix are an amount, and not the start of a text such as "3 chairs".
-func isUnit(suffix, assetCode string) bool {
-	return (unitPattern.MatchString(suffix) && !ordinalPattern.MatchString(suffix)) ||
-		(assetCode != "" && strings.HasPrefix(strings.ToUpper(strings.TrimSpace(suffix)), assetCode))
 }
 
 // readShiftedRow reports whether the current row is valid if cellCount cells after the quantity are removed, and its asset then.
