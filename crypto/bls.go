@@ -1,12 +1,22 @@
 package crypto
 
 import (
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/big"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/bls"
+	circl "github.com/cloudflare/circl/ecc/bls12381"
+	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	lru "github.com/hashicorp/golang-lru/v2"
 )
+
+// CIRCL multiplies by the secret scalar, in constant time. gnark-crypto, which is faster and not constant-time, handles
+// only public values. Neither needs cgo or a particular processor. See journal/bls-library.md.
 
 // BLSSignature is an uncompressed point of G1. Uncompressed points aggregate without a square root each.
 type BLSSignature [96]byte
@@ -14,27 +24,45 @@ type BLSSignature [96]byte
 // BLSPublicKey is a compressed point of G2.
 type BLSPublicKey [96]byte
 
-// BLSPrivateKey is a consensus key. It signs in constant time only in the zuvaro binary.
+// BLSPrivateKey is a consensus key. It signs in constant time.
 type BLSPrivateKey struct {
-	scalar    bls.PrivateKey
+	scalar    circl.Scalar
 	publicKey BLSPublicKey
 }
 
-// BLSVerificationKey is a decompressed public key that lies in the subgroup and is not infinity.
+// BLSVerificationKey is a decompressed public key, or a sum of such keys. It lies in the subgroup.
 type BLSVerificationKey struct {
-	point bls.PublicKey
+	point *gnark.G2Affine
 }
 
 // The domain separation tags of the minimal-signature-size ciphersuite with proof of possession.
-var (
-	signatureDomain  = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
-	possessionDomain = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+const (
+	signatureDomain  = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+	possessionDomain = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 )
 
-// NewBLSPrivateKey derives a key from seed.
+// blsWeightBytes makes the probability 2^-63 that the invalid signatures of one call cancel.
+const blsWeightBytes = 8
+
+// messagePoints holds the latest hashes to G1, by the tagged digest of the message. A validator verifies a certificate
+// over each message that it signs. New fails only for a size below 1.
+var messagePoints, _ = lru.New[Hash, gnark.G1Affine](64)
+
+// NewBLSPrivateKey derives a key from seed with KeyGen of the BLS signature draft, version 4, and empty key information.
+// The draft's retry for a zero scalar has a probability of 2^-254, and is omitted.
 func NewBLSPrivateKey(seed Seed) *BLSPrivateKey {
-	scalar := bls.Selected.DeriveKey(seed[:])
-	return &BLSPrivateKey{scalar: scalar, publicKey: BLSPublicKey(scalar.GetPublicKey().Compress())}
+	const outputBytes = 48
+	salt := sha256.Sum256([]byte("BLS-SIG-KEYGEN-SALT-"))
+	output, err := hkdf.Key(sha256.New, append(seed[:], 0), salt[:], string([]byte{0, outputBytes}), outputBytes)
+	if err != nil {
+		panic(fmt.Sprintf("derive %d bytes for a BLS key: %v", outputBytes, err))
+	}
+	key := new(BLSPrivateKey)
+	key.scalar.SetBytes(output)
+	var point circl.G2
+	point.ScalarMult(&key.scalar, circl.G2Generator())
+	key.publicKey = BLSPublicKey(point.BytesCompressed())
+	return key
 }
 
 // GetPublicKey returns the public key.
@@ -42,12 +70,22 @@ func (k *BLSPrivateKey) GetPublicKey() BLSPublicKey { return k.publicKey }
 
 // Sign signs message.
 func (k *BLSPrivateKey) Sign(message []byte) BLSSignature {
-	return k.scalar.Sign(message, signatureDomain)
+	return k.signInDomain(signatureDomain, message)
 }
 
 // ProvePossession signs the key's own public key under the proof-of-possession tag.
 func (k *BLSPrivateKey) ProvePossession() BLSSignature {
-	return k.scalar.Sign(k.publicKey[:], possessionDomain)
+	return k.signInDomain(possessionDomain, k.publicKey[:])
+}
+
+func (k *BLSPrivateKey) signInDomain(domain string, message []byte) BLSSignature {
+	var point circl.G1
+	point.Hash(message, []byte(domain))
+	if hashed := parseSignature((*BLSSignature)(point.Bytes())); hashed != nil {
+		messagePoints.Add(HashTagged(domain, message), *hashed)
+	}
+	point.ScalarMult(&k.scalar, &point)
+	return BLSSignature(point.Bytes())
 }
 
 // String keeps the secret out of logs.
@@ -55,11 +93,38 @@ func (k *BLSPrivateKey) String() string { return "BLSPrivateKey(" + k.publicKey.
 
 // Decompress returns the key's point. It refuses infinity and points outside the subgroup.
 func (k BLSPublicKey) Decompress() (BLSVerificationKey, error) {
-	point := bls.Selected.DecompressKey(k)
-	if point == nil {
+	point := new(gnark.G2Affine)
+	if _, err := point.SetBytes(k[:]); err != nil || point.IsInfinity() { // SetBytes checks the subgroup.
 		return BLSVerificationKey{}, fmt.Errorf("BLS public key %s is not a point of the subgroup other than infinity", k)
 	}
 	return BLSVerificationKey{point: point}, nil
+}
+
+// SumBLSKeys returns the sum of added minus the sum of subtracted. In a BLSCheck it stands for all its terms.
+func SumBLSKeys(added, subtracted []BLSVerificationKey) BLSVerificationKey {
+	if len(added) == 1 && len(subtracted) == 0 {
+		return added[0]
+	}
+	var sum gnark.G2Jac
+	for _, key := range subtracted {
+		sum.AddMixed(key.point)
+	}
+	sum.Neg(&sum)
+	for _, key := range added {
+		sum.AddMixed(key.point)
+	}
+	return BLSVerificationKey{point: new(gnark.G2Affine).FromJacobian(&sum)}
+}
+
+// parseSignature returns nil unless signature encodes a finite point on the curve whose x is not 0.
+func parseSignature(signature *BLSSignature) *gnark.G1Affine {
+	point := new(gnark.G1Affine)
+	// A coordinate with one of the three flag bits is above the modulus.
+	if point.X.SetBytesCanonical(signature[:fp.Bytes]) != nil || point.Y.SetBytesCanonical(signature[fp.Bytes:]) != nil ||
+		point.X.IsZero() || !point.IsOnCurve() {
+		return nil
+	}
+	return point
 }
 
 // AggregateBLS adds signatures. It checks that each is on the curve; verification checks the subgroup of the sum.
@@ -67,11 +132,15 @@ func AggregateBLS(signatures []BLSSignature) (BLSSignature, error) {
 	if len(signatures) == 0 {
 		return BLSSignature{}, errors.New("no BLS signature to aggregate")
 	}
-	sum, invalidIndex := bls.Selected.Aggregate(len(signatures), func(index int) *bls.Signature { return (*bls.Signature)(&signatures[index]) })
-	if invalidIndex >= 0 {
-		return BLSSignature{}, fmt.Errorf("BLS signature %d is not a finite point on the curve", invalidIndex)
+	var sum gnark.G1Jac
+	for index := range signatures {
+		point := parseSignature(&signatures[index])
+		if point == nil {
+			return BLSSignature{}, fmt.Errorf("BLS signature %d is not a finite point on the curve", index)
+		}
+		sum.AddMixed(point)
 	}
-	return sum, nil
+	return new(gnark.G1Affine).FromJacobian(&sum).RawBytes(), nil
 }
 
 // BLSCheck is one aggregate signature of Keys over Message. Every key needs a verified proof of possession.
@@ -81,30 +150,67 @@ type BLSCheck struct {
 	Signature BLSSignature
 }
 
-// VerifyBLS reports whether every check is valid. Several checks share one final exponentiation.
+// VerifyBLS reports whether every check is valid. It refuses a signature outside the subgroup, and keys that sum to
+// infinity. Several checks share one final exponentiation, and consecutive ones with equal keys one Miller loop.
 func VerifyBLS(checks ...BLSCheck) bool { return verifyInDomain(signatureDomain, checks) }
 
 // VerifyBLSPossession reports whether proofs[i] is the proof of possession of keys[i] for every i.
 func VerifyBLSPossession(keys []BLSVerificationKey, proofs []BLSSignature) bool {
 	checks := make([]BLSCheck, len(keys))
 	for index, key := range keys {
-		checks[index] = BLSCheck{Keys: keys[index : index+1], Message: key.point.Compress(), Signature: proofs[index]}
+		checks[index] = BLSCheck{Keys: keys[index : index+1], Message: new(key.point.Bytes())[:], Signature: proofs[index]}
 	}
 	return verifyInDomain(possessionDomain, checks)
 }
 
-func verifyInDomain(domain []byte, checks []BLSCheck) bool {
-	converted := make([]bls.Check, len(checks))
+func verifyInDomain(domain string, checks []BLSCheck) bool {
+	if len(checks) == 0 {
+		return true
+	}
+	var signatureSum gnark.G1Jac
+	hashes, keys := make([]gnark.G1Affine, 0, len(checks)+1), make([]gnark.G2Affine, 0, len(checks)+1)
 	for index, check := range checks {
-		if len(check.Keys) == 0 {
+		key, signature := SumBLSKeys(check.Keys, nil).point, parseSignature(&check.Signature)
+		if key.IsInfinity() || signature == nil || !signature.IsInSubGroup() {
 			return false
 		}
-		converted[index] = bls.Check{Keys: make([]bls.PublicKey, len(check.Keys)), Message: check.Message, Signature: check.Signature}
-		for keyIndex, key := range check.Keys {
-			converted[index].Keys[keyIndex] = key.point
+		hashed := hashToCurve(domain, check.Message)
+		if index > 0 {
+			weight := generateBLSWeight()
+			hashed.ScalarMultiplication(&hashed, weight)
+			signature.ScalarMultiplication(signature, weight)
+		}
+		signatureSum.AddMixed(signature)
+		if last := len(keys) - 1; last >= 0 && keys[last].Equal(key) {
+			hashes[last].Add(&hashes[last], &hashed)
+		} else {
+			hashes, keys = append(hashes, hashed), append(keys, *key)
 		}
 	}
-	return len(checks) == 0 || bls.Selected.Verify(domain, converted)
+	_, _, _, generator := gnark.Generators()
+	negatedSum := new(gnark.G1Affine).FromJacobian(signatureSum.Neg(&signatureSum))
+	isValid, err := gnark.PairingCheck(append(hashes, *negatedSum), append(keys, generator))
+	return isValid && err == nil
+}
+
+func hashToCurve(domain string, message []byte) gnark.G1Affine {
+	digest := HashTagged(domain, message)
+	if point, isCached := messagePoints.Get(digest); isCached {
+		return point
+	}
+	point, err := gnark.HashToG1(message, []byte(domain))
+	if err != nil {
+		panic(fmt.Sprintf("hash to G1 in domain %q: %v", domain, err))
+	}
+	messagePoints.Add(digest, point)
+	return point
+}
+
+func generateBLSWeight() *big.Int {
+	var weight [blsWeightBytes]byte
+	_, _ = rand.Read(weight[:]) // Documented never to fail.
+	weight[0] |= 1
+	return new(big.Int).SetBytes(weight[:])
 }
 
 // String returns the key in lower-case hexadecimal.

@@ -1,11 +1,12 @@
 package crypto
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 	"testing"
 
-	blst "github.com/supranational/blst/bindings/go"
+	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
 func newLeaves(count int) []Hash {
@@ -132,7 +133,7 @@ func TestBLSAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
 		t.Fatalf("valid aggregate is refused: %v", err)
 	}
 	var compressed BLSSignature
-	copy(compressed[:], new(blst.P1Affine).Deserialize(sum[:]).Compress())
+	copy(compressed[:], new(parseSignature(&sum).Bytes())[:])
 	for name, check := range map[string]BLSCheck{
 		"other signers": {keys[1:], message, sum}, "other message": {keys[:4], []byte("other"), sum}, "no signer": {nil, message, sum},
 		"infinity": {keys[:4], message, BLSSignature{0x40}}, "zero": {keys[:4], message, BLSSignature{}}, "compressed": {keys[:4], message, compressed},
@@ -151,6 +152,17 @@ func TestInvalidBLSSignaturesDoNotCancelInABatch(t *testing.T) {
 		t.Fatal("valid batch is refused")
 	}
 	if VerifyBLS(BLSCheck{keys[:1], message, signatures[1]}, BLSCheck{keys[1:], message, signatures[0]}) {
+		t.Fatal("swapped signatures, whose errors sum to zero, are accepted")
+	}
+}
+
+func TestInvalidBLSSignaturesOfOneKeyDoNotCancelInABatch(t *testing.T) {
+	privateKeys, keys := newBLSKeys(t, 1)
+	first, second := []byte("first"), []byte("second")
+	if !VerifyBLS(BLSCheck{keys, first, privateKeys[0].Sign(first)}, BLSCheck{keys, second, privateKeys[0].Sign(second)}) {
+		t.Fatal("valid batch is refused")
+	}
+	if VerifyBLS(BLSCheck{keys, first, privateKeys[0].Sign(second)}, BLSCheck{keys, second, privateKeys[0].Sign(first)}) {
 		t.Fatal("swapped signatures, whose errors sum to zero, are accepted")
 	}
 }
@@ -175,7 +187,7 @@ func TestBLSKeysOutsideTheSubgroupAreRefused(t *testing.T) {
 	onCurveCount := 0
 	for value := range byte(20) {
 		key := BLSPublicKey{0: 0x80, 95: value}
-		if new(blst.P2Affine).Uncompress(key[:]) != nil {
+		if gnark.NewDecoder(bytes.NewReader(key[:]), gnark.NoSubgroupChecks()).Decode(new(gnark.G2Affine)) == nil {
 			onCurveCount++
 		}
 		if _, err := key.Decompress(); err == nil {

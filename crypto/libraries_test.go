@@ -9,9 +9,10 @@ import (
 	"slices"
 	"testing"
 
+	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // The tests of this file pin the behavior of libraries that journal/library-assumptions.md lists.
@@ -118,18 +119,8 @@ func TestBLSSignatureOutsideTheSubgroupIsRefusedAloneAndInABatch(t *testing.T) {
 	privateKeys, keys := newBLSKeys(t, 1)
 	message := []byte("message")
 	valid := BLSCheck{keys, message, privateKeys[0].Sign(message)}
-	compressed := [48]byte{0: 0x80, 47: 4}
-	var point, sum blst.P1
-	point.FromAffine(new(blst.P1Affine).Uncompress(compressed[:]))
-	order, _ := hex.DecodeString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001")
-	for _, value := range order { // blst's own multiplication assumes a point of the subgroup.
-		for bit := 7; bit >= 0; bit-- {
-			if sum.AddAssign(new(sum)); value>>bit&1 == 1 {
-				sum.AddAssign(&point)
-			}
-		}
-	}
-	altered, err := AggregateBLS([]BLSSignature{valid.Signature, BLSSignature(sum.ToAffine().Serialize())})
+	cofactorPoint := new(gnark.G1Affine).FromJacobian(new(gnark.GeneratePointNotInG1(fp.NewElement(4))))
+	altered, err := AggregateBLS([]BLSSignature{valid.Signature, cofactorPoint.RawBytes()})
 	if err != nil || altered == valid.Signature {
 		t.Fatalf("adding a cofactor component changed nothing: %v", err)
 	}
@@ -154,7 +145,7 @@ func TestBLSKeysThatSumToInfinityAreRefused(t *testing.T) {
 	}
 }
 
-// From 768 points, blst adds on several goroutines. Equal points take its doubling path.
+// Equal points take the doubling path of the addition.
 func TestBLSAggregationOfManyEqualPointsVerifies(t *testing.T) {
 	privateKeys, keys := newBLSKeys(t, 2)
 	for _, repeatCount := range []int{2, 383, 384, 2048} {

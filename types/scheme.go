@@ -48,17 +48,44 @@ type BLSScheme struct{}
 func (BLSScheme) Verify(checks ...SignatureCheck) bool {
 	blsChecks := make([]crypto.BLSCheck, len(checks))
 	for checkIndex, check := range checks {
-		keys := make([]crypto.BLSVerificationKey, 0, check.Aggregate.Signers.GetCount())
-		for index := range check.Aggregate.Signers.GetIndexes() {
-			key, err := check.Validators.keyLoaders[index]()
+		key, err := check.Validators.sumSignerKeys(check.Aggregate.Signers)
+		if err != nil {
+			return false
+		}
+		blsChecks[checkIndex] = crypto.BLSCheck{Keys: []crypto.BLSVerificationKey{key}, Message: check.Message, Signature: check.Aggregate.Signature}
+	}
+	return crypto.VerifyBLS(blsChecks...)
+}
+
+// sumSignerKeys returns the sum of the public keys of signers. For a majority, it subtracts the others from the sum of all.
+func (s *ValidatorSet) sumSignerKeys(signers Bitmap) (crypto.BLSVerificationKey, error) {
+	if 2*signers.GetCount() > s.GetCount() {
+		// A malformed key outside signers, in a set whose proofs of possession are unchecked, leaves the check valid.
+		if total, err := s.getKeySum(); err == nil {
+			others, err := s.loadKeys(func(index int) bool { return !signers.Contains(index) })
+			return crypto.SumBLSKeys([]crypto.BLSVerificationKey{total}, others), err
+		}
+	}
+	keys, err := s.loadKeys(signers.Contains)
+	return crypto.SumBLSKeys(keys, nil), err
+}
+
+func (s *ValidatorSet) sumAllKeys() (crypto.BLSVerificationKey, error) {
+	keys, err := s.loadKeys(func(int) bool { return true })
+	return crypto.SumBLSKeys(keys, nil), err
+}
+
+func (s *ValidatorSet) loadKeys(isSelected func(index int) bool) (keys []crypto.BLSVerificationKey, err error) {
+	for index, loadKey := range s.keyLoaders {
+		if isSelected(index) {
+			key, err := loadKey()
 			if err != nil {
-				return false
+				return nil, err
 			}
 			keys = append(keys, key)
 		}
-		blsChecks[checkIndex] = crypto.BLSCheck{Keys: keys, Message: check.Message, Signature: check.Aggregate.Signature}
 	}
-	return crypto.VerifyBLS(blsChecks...)
+	return keys, nil
 }
 
 // Aggregate implements Scheme.

@@ -88,6 +88,8 @@ type ValidatorSet struct {
 	indexByNodeKey   map[crypto.Ed25519PublicKey]int
 	// keyLoaders decompress each public key once. Sets that ApplyChanges derives share them.
 	keyLoaders []func() (crypto.BLSVerificationKey, error)
+	// getKeySum adds all public keys once.
+	getKeySum func() (crypto.BLSVerificationKey, error)
 }
 
 // NewValidatorSet validates the structure of validators and keeps the slice. It does not check
@@ -127,6 +129,7 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 			return nil, fmt.Errorf("total power exceeds %d at validator %q", MaxTotalPower, validator.Name)
 		}
 	}
+	set.getKeySum = sync.OnceValues(set.sumAllKeys)
 	set.hash = crypto.HashTagged("zuvaro/validators/v1", set.AppendTo(nil))
 	return set, nil
 }

@@ -4,18 +4,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
-
-func TestProductSignsWithBlst(t *testing.T) {
-	if !slices.Contains(listPackages(t, "-deps", module+"cmd/zuvaro"), module+"internal/base/bls/native") {
-		t.Error("zuvaro does not link internal/base/bls/native")
-	}
-}
 
 func TestProgramThatImportsEveryPublicPackageRunsAfterGoModVendor(t *testing.T) {
 	if testing.Short() {
@@ -59,6 +52,15 @@ func TestSDKHasNoCgoDependency(t *testing.T) {
 	for _, line := range listPackages(t, "-deps", "-f", `{{if not .Standard}}{{.ImportPath}} {{len .CgoFiles}}{{end}}`, module+"client", module+"verify") {
 		if !strings.HasSuffix(line, " 0") {
 			t.Errorf("the SDK links a package with cgo files: %s", line)
+		}
+	}
+}
+
+// A module cannot set the C flags of a dependency, and with those of blst a program exits at start on a processor without ADX.
+func TestPlainBuildNeedsNoADX(t *testing.T) {
+	for _, line := range listPackages(t, "-deps", "-f", `{{.ImportPath}} {{join .CgoCFLAGS " "}}`, module+"cmd/...") {
+		if strings.Contains(line, "__ADX__") || strings.Contains(line, " -march") {
+			t.Errorf("a command links C code for a particular processor: %s", line)
 		}
 	}
 }

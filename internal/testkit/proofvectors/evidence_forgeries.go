@@ -2,8 +2,9 @@ package proofvectors
 
 import (
 	"bytes"
+	"cmp"
 
-	blst "github.com/supranational/blst/bindings/go"
+	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
@@ -149,7 +150,11 @@ func (g *evidenceGenerator) addForgedSetCases() {
 }
 
 func subtractKey(minuend, subtrahend crypto.BLSPublicKey) crypto.BLSPublicKey {
-	var difference blst.P2
-	difference.FromAffine(new(blst.P2Affine).Uncompress(minuend[:]))
-	return crypto.BLSPublicKey(difference.SubAssign(new(blst.P2Affine).Uncompress(subtrahend[:])).Compress())
+	var left, right gnark.G2Affine
+	_, leftErr := left.SetBytes(minuend[:])
+	_, rightErr := right.SetBytes(subtrahend[:])
+	if err := cmp.Or(leftErr, rightErr); err != nil {
+		panic(err)
+	}
+	return left.Sub(&left, &right).Bytes()
 }
