@@ -9,14 +9,11 @@ import (
 	"fmt"
 	"math/big"
 
-	circl "github.com/cloudflare/circl/ecc/bls12381"
 	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	lru "github.com/hashicorp/golang-lru/v2"
 )
-
-// CIRCL multiplies by the secret scalar, in constant time. gnark-crypto, which is faster and not constant-time, handles
-// only public values. Neither needs cgo or a particular processor. See journal/bls-library.md.
 
 // BLSSignature is an uncompressed point of G1. Uncompressed points aggregate without a square root each.
 type BLSSignature [96]byte
@@ -26,7 +23,7 @@ type BLSPublicKey [96]byte
 
 // BLSPrivateKey is a consensus key. It signs in constant time.
 type BLSPrivateKey struct {
-	scalar    circl.Scalar
+	scalar    secretScalar
 	publicKey BLSPublicKey
 }
 
@@ -57,12 +54,8 @@ func NewBLSPrivateKey(seed Seed) *BLSPrivateKey {
 	if err != nil {
 		panic(fmt.Sprintf("derive %d bytes for a BLS key: %v", outputBytes, err))
 	}
-	key := new(BLSPrivateKey)
-	key.scalar.SetBytes(output)
-	var point circl.G2
-	point.ScalarMult(&key.scalar, circl.G2Generator())
-	key.publicKey = BLSPublicKey(point.BytesCompressed())
-	return key
+	scalar := new(big.Int).Mod(new(big.Int).SetBytes(output), fr.Modulus())
+	return &BLSPrivateKey{scalar: newSecretScalar(scalar), publicKey: new(gnark.G2Affine).ScalarMultiplicationBase(scalar).Bytes()}
 }
 
 // GetPublicKey returns the public key.
@@ -79,13 +72,8 @@ func (k *BLSPrivateKey) ProvePossession() BLSSignature {
 }
 
 func (k *BLSPrivateKey) signInDomain(domain string, message []byte) BLSSignature {
-	var point circl.G1
-	point.Hash(message, []byte(domain))
-	if hashed := parseSignature((*BLSSignature)(point.Bytes())); hashed != nil {
-		messagePoints.Add(HashTagged(domain, message), *hashed)
-	}
-	point.ScalarMult(&k.scalar, &point)
-	return BLSSignature(point.Bytes())
+	signature := k.scalar.multiplyPoint(new(hashToCurve(domain, message)))
+	return signature.RawBytes()
 }
 
 // String keeps the secret out of logs.

@@ -57,7 +57,6 @@ func TestBLSAcceptsAndReturnsTheSameBytesAsBlst(t *testing.T) {
 		}
 		point, err := key.GetPublicKey().Decompress()
 		valid := BLSCheck{[]BLSVerificationKey{point}, message, signReference(message, signatureDomain)}
-		// VerifyBLS precedes Sign, which would fill messagePoints with the other library's hash.
 		if err != nil || !VerifyBLS(valid) || key.Sign(message) != valid.Signature || key.GetPublicKey() != BLSPublicKey(referencePoint.Compress()) ||
 			key.ProvePossession() != signReference(referencePoint.Compress(), possessionDomain) {
 			t.Fatalf("seed %d: the key or a signature differs from that of blst; error %v", seedByte, err)

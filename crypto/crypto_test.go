@@ -205,7 +205,7 @@ func BenchmarkBLS(b *testing.B) {
 	signatures := signAll(privateKeys, message)
 	sum, _ := AggregateBLS(signatures)
 	for name, operation := range map[string]func(){
-		"sign":          func() { privateKeys[0].Sign(message) },
+		"sign":          func() { privateKeys[0].Sign(new(GenerateSeed())[:]) },
 		"aggregate-200": func() { _, _ = AggregateBLS(signatures) },
 		"verify-200":    func() { VerifyBLS(BLSCheck{keys, message, sum}) },
 		"verify-1":      func() { VerifyBLS(BLSCheck{keys[:1], message, signatures[0]}) },
