@@ -217,12 +217,3 @@ func BenchmarkBLS(b *testing.B) {
 		})
 	}
 }
-
-func BenchmarkHashPairs(b *testing.B) {
-	const pairCount = 128
-	children, parents := newLeaves(2*pairCount), make([]Hash, pairCount)
-	for b.Loop() {
-		HashPairs(parents, children)
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*pairCount), "ns/node")
-}

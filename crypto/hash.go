@@ -6,6 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"unsafe"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/multihash"
 )
 
 // HashSize is the length of a Hash in bytes.
@@ -22,6 +25,17 @@ func HashTagged(tag string, data []byte) Hash {
 	buffer := make([]byte, 0, 384)
 	buffer = append(append(buffer, tag...), 0)
 	return sha256.Sum256(append(buffer, data...))
+}
+
+// HashMessages sets digests[i] to the SHA-256 digest of messages[i], without allocating. With AVX-512 it hashes 16 messages
+// of any lengths at once. digests overlaps no message.
+func HashMessages(digests []Hash, messages [][]byte) {
+	multihash.HashMessages256(viewAsArrays(digests), messages)
+}
+
+// viewAsArrays reinterprets hashes as their underlying array type without copying.
+func viewAsArrays(hashes []Hash) [][HashSize]byte {
+	return unsafe.Slice((*[HashSize]byte)(unsafe.SliceData(hashes)), len(hashes)) //nolint:gosec // Identical layouts.
 }
 
 // IsZero reports whether every byte of the hash is zero.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/multihash"
 )
 
 // ErrMerkleProof is the cause of every Merkle proof that does not fit its range and tree size.
@@ -23,7 +25,7 @@ func HashPairs(parents, children []Hash) {
 	if len(children)%2 != 0 || len(parents) < len(children)/2 {
 		panic(fmt.Sprintf("cannot hash %d children into %d parents", len(children), len(parents)))
 	}
-	hashPairs(parents[:len(children)/2], children)
+	multihash.HashPairs(viewAsArrays(parents[:len(children)/2]), viewAsArrays(children))
 }
 
 // appendParents appends the level above children to nodes.

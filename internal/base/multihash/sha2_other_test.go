@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package multihash
+
+func forEachPath[T any](t T, test func(T)) { test(t) }
