@@ -2,12 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -99,14 +100,15 @@ func (s *service) checkAccountExisted(ctx context.Context, account *types.Accoun
 	if account.Balance != 0 {
 		return nil
 	}
-	hasEntry := false
-	_, err := s.Index.VisitEntries(account, types.Position{Height: 1}, height, func(index.AccountEntry) bool {
+	hasEntry, heights := false, store.Range{First: s.Statements.GetFirstKeptHeight(), Last: height}
+	_ = s.Statements.VisitPostings(account, heights, func(statements.Posting) bool { // The proof also serves after an error.
 		hasEntry = true
 		return false
 	})
-	if err == nil && !hasEntry {
-		_, err = s.proveAccount(ctx, account.ID, height)
+	if hasEntry {
+		return nil
 	}
+	_, err := s.proveAccount(ctx, account.ID, height)
 	return err
 }
 
@@ -117,34 +119,31 @@ func (s *service) rewindAccount(ctx context.Context, account types.Account, curr
 		return account, nil
 	}
 	undone := store.Range{First: height + 1, Last: currentHeight}
-	if err := s.waitForEntries(ctx, account.Firm, undone.Last); err != nil {
+	if err := s.waitForStatements(ctx, account.Firm, undone); err != nil {
 		return account, err
 	}
-	change, covered, err := s.Index.SumChanges(&account, undone)
-	if err != nil {
-		return account, err
-	}
+	change, err := s.Statements.SumChanges(&account, undone)
 	account.Balance -= types.Amount(change)
-	return account, checkCoverage(covered, undone)
+	return account, err
 }
 
-const enableStatementsHint = "ask a follower, or a validator with index.statements = true"
+const (
+	enableStatementsHint = "ask a follower, or a validator with index.statements = true"
+	oldStatementsHint    = "start at a later height, or list a follower that indexes the firm as an own endpoint in the client's config; " +
+		"it keeps statements for all time"
+)
 
-// waitForEntries waits until the entries of firm are indexed up to height.
-func (s *service) waitForEntries(ctx context.Context, firm types.FirmID, height types.Height) error {
-	if s.Index == nil || !s.Index.IndexesEntries() {
+// waitForStatements waits at most getCatchUpTimeout until the statements of firm have heights, which may be empty.
+func (s *service) waitForStatements(ctx context.Context, firm types.FirmID, heights store.Range) error {
+	if s.Statements == nil {
 		return newError(codeHistoryUnavailable, "this node does not index account entries; %s", enableStatementsHint)
 	}
 	if err := s.checkIndexesFirm(firm); err != nil {
 		return err
 	}
-	return s.waitForIndex(ctx, height)
-}
-
-// checkCoverage refuses an answer that was computed from an index without all the required heights.
-func checkCoverage(covered, required store.Range) error {
-	if covered.Contains(required.First) && covered.Contains(required.Last) {
-		return nil
+	err := s.Statements.CheckCoverage(firm, heights)
+	if !errors.Is(err, statements.ErrPending) {
+		return err
 	}
-	return newError(codeHistoryUnavailable, "the index covers heights %d to %d, the request needs %d to %d", covered.First, covered.Last, required.First, required.Last)
+	return waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error { return s.Statements.WaitUntilCovered(ctx, firm, heights) })
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
@@ -97,7 +98,9 @@ func (s *service) classifyError(err error) *apiError {
 	switch {
 	case errors.Is(err, history.ErrUnavailable):
 		return newError(codeHistoryUnavailable, "%v", err)
-	case errors.Is(err, history.ErrBehind), errors.Is(err, index.ErrUnavailable),
+	case errors.Is(err, statements.ErrNotKept):
+		return newError(codeHistoryUnavailable, "%v; %s", err, oldStatementsHint)
+	case errors.Is(err, history.ErrBehind), errors.Is(err, statements.ErrPending), errors.Is(err, index.ErrUnavailable),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return newError(codeNodeBehind, "node at height %d cannot answer yet: %v", s.History.GetHeight(), err)
 	case slices.ContainsFunc(resourceErrors, func(cause error) bool { return errors.Is(err, cause) }):

@@ -6,7 +6,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -103,7 +102,7 @@ func (p *feedPage) scanBlock(ctx context.Context) error {
 		previousCount := len(entries)
 		for entry := range outcome.GetEntries() {
 			if account, exists := p.State.GetAccount(entry.Account); exists && account.Firm == p.firm {
-				entries = append(entries, p.convertEntry(&index.AccountEntry{Entry: entry, Position: position, Time: block.Header.Payload.Time}))
+				entries = append(entries, p.convertEntry(&entry, position, block.Header.Payload.Time))
 			}
 		}
 		if len(entries) > previousCount {

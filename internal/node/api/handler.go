@@ -19,6 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -44,9 +45,10 @@ type Dependencies struct {
 	PredecessorFiles references.PredecessorFiles
 	// FetchReferenceUses is references.Service.FetchUses.
 	FetchReferenceUses func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error)
-	// Replayer is nil on a node that proves no past balance.
-	Replayer *history.Replayer
-	Evidence *evidencenet.Service
+	// Statements and Replayer are nil on a node that serves no statements or past balances.
+	Statements *statements.Index
+	Replayer   *history.Replayer
+	Evidence   *evidencenet.Service
 	// VerifyBatches is signatures.Verifier.VerifyBatches.
 	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
 	Bundler       *bundler.Bundler

@@ -23,6 +23,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -101,11 +102,14 @@ func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure .
 	state := node.NewState()
 	referenceIndex := chaintest.Must(index.Open(index.Config{
 		Directory: t.TempDir(), Store: node.store, Genesis: node.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
-		FindAccount: state.GetAccount,
 	}))
-	t.Cleanup(func() { node.check(errors.Join(referenceIndex.Close(), node.store.Close())) })
+	statementIndex := statements.Open(statements.Config{
+		FileSystem: crashfs.New(), Directory: "statements", Store: node.store, IndexesFirm: referenceIndex.IndexesFirm, FindOwners: state.FindOwners, IsPruned: true,
+	})
+	t.Cleanup(func() { node.check(errors.Join(statementIndex.Close(), referenceIndex.Close(), node.store.Close())) })
 	node.dependencies = Dependencies{
-		State: state, Index: referenceIndex, LightClient: chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
+		State: state, Index: referenceIndex, Statements: statementIndex,
+		LightClient:      chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
 		History:          history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
 		VerifyBatches:    signatures.NewVerifier(node.Genesis.GetChainID()).VerifyBatches,
 		WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
@@ -235,6 +239,7 @@ func (n *testNode) commitBlock(block *types.Block) *chain.Result {
 	if n.dependencies.Index != nil {
 		n.dependencies.Index.HandleCommit(result)
 	}
+	n.dependencies.Statements.HandleCommit(result)
 	n.dependencies.History.HandleCommit(result, certificate)
 	return result
 }

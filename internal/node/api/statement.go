@@ -4,15 +4,31 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sort"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxPageBytes ends a page below the 4 MiB that gRPC libraries accept by default.
+	maxPageBytes = 3 << 20
+	// Each height of a statement costs a read of the log or the archive. A page has at most minPageHeights, or one for each
+	// outcomesPerPageHeight of its page_size. No limit depends on time, so that a client can compare the pages of several nodes.
+	minPageHeights        = 64
+	outcomesPerPageHeight = 10
+	// turnHeightCount heights of the log are read in one turn.
+	turnHeightCount = 8
+	// entryBytes is the memory of a row and of its entries' messages.
+	entryBytes = 512
 )
 
 // GetStatement implements zuvarov1connect.QueryServiceHandler.
@@ -37,8 +53,11 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 	if err != nil {
 		return nil, err
 	}
-	// The state commits a block just before the history and the index publish it.
-	if err := cmp.Or(s.waitForEntries(ctx, account.Firm, currentHeight), s.waitForHeight(ctx, currentHeight)); err != nil {
+	if err := s.waitForStatements(ctx, account.Firm, store.Range{First: currentHeight + 1, Last: currentHeight}); err != nil {
+		return nil, err
+	}
+	// The state commits a block just before the history publishes it.
+	if err := s.waitForHeight(ctx, currentHeight); err != nil {
 		return nil, err
 	}
 	isProvisional, err := s.isPeriodOpen(message, currentHeight)
@@ -74,7 +93,12 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 		Range: convertRange(heights), Opening: convertAccount(&opening, firmName), Closing: convertAccount(&closing, firmName), IsProvisional: isProvisional,
 	}
 	if heights.First <= heights.Last {
-		if err := s.addStatementEntries(response, &account, first, pageSize); err != nil {
+		heightLimit := max(minPageHeights, int(request.Msg.PageSize)/outcomesPerPageHeight)
+		positions, next, err := s.listPagePositions(&account, first, heights.Last, pageSize, heightLimit)
+		if err == nil {
+			err = s.addStatementEntries(ctx, response, account.ID, positions, next)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -151,14 +175,14 @@ func (s *service) findFirstHeightAt(ctx context.Context, time types.Time, lastHe
 		if firstLocal := s.History.GetPrunedHeight() + 1; middle < firstLocal && firstLocal < high { // A later time needs no archive.
 			middle = firstLocal
 		}
-		commit, err := s.readCommit(ctx, middle)
+		blockTime, err := s.readBlockTime(ctx, middle)
 		switch {
-		case errors.Is(err, history.ErrUnavailable):
+		case errors.Is(err, history.ErrUnavailable), errors.Is(err, statements.ErrNotKept):
 			// A node lacks old heights, so the search goes on above. It fails if it ends at this bound.
 			low, unavailable = middle+1, err
 		case err != nil:
 			return 0, err
-		case commit.Header.Payload.Time < time:
+		case blockTime < time:
 			low, unavailable = middle+1, nil
 		default:
 			high = middle
@@ -167,30 +191,108 @@ func (s *service) findFirstHeightAt(ctx context.Context, time types.Time, lastHe
 	return low, unavailable
 }
 
-// addStatementEntries adds the entries from position first. The caller has waited for their index.
-func (s *service) addStatementEntries(response *zuvarov1.GetStatementResponse, account *types.Account, first types.Position, pageSize int) error {
-	lastHeight := types.Height(response.Range.LastHeight)
-	var previous types.Position
-	covered, err := s.Index.VisitEntries(account, first, lastHeight, func(entry index.AccountEntry) bool {
-		if entry.Position != previous {
-			if pageSize == 0 {
-				response.NextCursor = &zuvarov1.StatementCursor{Range: response.Range, Position: convertPosition(entry.Position)}
+func (s *service) readBlockTime(ctx context.Context, height types.Height) (types.Time, error) {
+	if blockTime, isFound := s.Statements.FindBlockTime(height); isFound {
+		return blockTime, nil
+	}
+	if firstHeight := s.Statements.GetFirstKeptHeight(); height < firstHeight {
+		return 0, fmt.Errorf("the statements below height %d are pruned, and so %w", firstHeight, statements.ErrNotKept)
+	}
+	commit, err := s.readCommit(ctx, height)
+	if err != nil {
+		return 0, err
+	}
+	return commit.Header.Payload.Time, nil
+}
+
+// listPagePositions returns the positions of one page from first, and the next position, or zero if there is none up to lastHeight.
+func (s *service) listPagePositions(account *types.Account, first types.Position, lastHeight types.Height, pageSize, heightLimit int,
+) (positions []types.Position, next types.Position, err error) {
+	err = s.Statements.VisitPostings(account, store.Range{First: first.Height, Last: lastHeight}, func(posting statements.Posting) bool {
+		for _, index := range posting.Indexes {
+			position := types.Position{Height: posting.Height, Index: index}
+			if position.Compare(first) < 0 {
+				continue
+			}
+			if len(positions) == pageSize || heightLimit == 0 {
+				next = position
 				return false
 			}
-			previous, pageSize = entry.Position, pageSize-1
+			positions = append(positions, position)
 		}
-		response.Entries = append(response.Entries, s.convertEntry(&entry))
+		heightLimit--
 		return true
 	})
+	return positions, next, err
+}
+
+// addStatementEntries adds the entries of account at positions, as many as fit, and the cursor after them.
+func (s *service) addStatementEntries(ctx context.Context, response *zuvarov1.GetStatementResponse, account types.AccountID,
+	positions []types.Position, next types.Position,
+) error {
+	if err := getCall(ctx).chargeMemory(len(positions) * entryBytes); err != nil {
+		return err
+	}
+	rows, err := s.readRows(ctx, positions)
 	if err != nil {
 		return err
 	}
-	return checkCoverage(covered, store.Range{First: first.Height, Last: lastHeight})
+	byteCount := 0
+	for index, position := range positions {
+		if byteCount >= maxPageBytes {
+			next = position
+			break
+		}
+		row, previousCount := &rows[index], len(response.Entries)
+		if row.Err != nil {
+			return row.Err
+		}
+		for entry := range row.Outcome.GetEntries() {
+			if entry.Account == account {
+				message := s.convertEntry(&entry, position, row.Time)
+				response.Entries, byteCount = append(response.Entries, message), byteCount+proto.Size(message)
+			}
+		}
+		if len(response.Entries) == previousCount {
+			return fmt.Errorf("the outcome at height %d, index %d has no entry of account %d, whose statement lists it", position.Height, position.Index, account)
+		}
+	}
+	if next.Height != 0 {
+		response.NextCursor = &zuvarov1.StatementCursor{Range: response.Range, Position: convertPosition(next)}
+	}
+	return nil
 }
 
-func (s *service) convertEntry(entry *index.AccountEntry) *zuvarov1.Entry {
+// readRows returns the rows at positions, which rise.
+func (s *service) readRows(ctx context.Context, positions []types.Position) ([]history.Row, error) {
+	rows, prunedHeight := make([]history.Row, 0, len(positions)), s.History.GetPrunedHeight()
+	if count := sort.Search(len(positions), func(index int) bool { return positions[index].Height > prunedHeight }); count > 0 {
+		archivedRows, err := readArchived(ctx, func(ctx context.Context) (*[]history.Row, error) {
+			return new(s.History.ReadRows(ctx, positions[:count])), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, *archivedRows...)
+	}
+	for len(rows) < len(positions) {
+		end := len(rows)
+		for heightCount := 0; end < len(positions) && heightCount < turnHeightCount; end++ {
+			if end+1 == len(positions) || positions[end+1].Height != positions[end].Height {
+				heightCount++
+			}
+		}
+		if err := getCall(ctx).renewTurn(ctx); err != nil {
+			return nil, err
+		}
+		rows = append(rows, s.History.ReadRows(ctx, positions[len(rows):end])...)
+	}
+	return rows, nil
+}
+
+func (s *service) convertEntry(entry *types.Entry, position types.Position, blockTime types.Time) *zuvarov1.Entry {
 	message := &zuvarov1.Entry{
-		Position: convertPosition(entry.Position), TimeMs: int64(entry.Time), Account: uint64(entry.Account), Direction: entry.GetDirection(),
+		Position: convertPosition(position), TimeMs: int64(blockTime), Account: uint64(entry.Account), Direction: entry.GetDirection(),
 		Amount: entry.Asset.FormatAmount(entry.Amount), AmountMinorUnits: uint64(entry.Amount),
 		Asset: entry.Asset.GetCode(), Decimals: uint32(entry.Asset.GetDecimals()), Firm: s.getFirmName(entry.Firm), Reference: entry.Reference,
 	}

@@ -77,11 +77,13 @@ type IndexConfig struct {
 	// SkipOwnFirm saves a machine with many validators of one firm from indexing that firm as many times. It is off
 	// because a client may list any own node as its only one. See journal/sdk-distance.md.
 	SkipOwnFirm bool `toml:"skip_own_firm" comment:"Leaves the index of this validator's firm to its other validators."`
-	// Statements is always on for a follower. It multiplies the index writes and lets a caller load a second
-	// copy of the state. A new validator's config sets it; turn it off once a follower serves the
-	// firm. journal/queries.md has the costs.
-	Statements bool  `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
-	CacheBytes int64 `toml:"cache_bytes" comment:"Memory for lookups. It need not grow with the index; less than the default can slow a busy one."`
+	// Statements is always on for a follower. It lets a caller load a second copy of the state. A new validator's config
+	// sets it; turn it off once a follower serves the firm. journal/statement-lists.md has the costs.
+	Statements bool `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
+	// PruneStatements bounds a validator's disk, and a new validator's config sets it. It is off without that key, because
+	// such a validator may be the only node that serves its firm's old statements. See journal/statement-lists.md.
+	PruneStatements bool  `toml:"prune_statements" comment:"A validator drops the statements of the heights that its log prunes. A follower keeps all."`
+	CacheBytes      int64 `toml:"cache_bytes" comment:"Memory for lookups. It need not grow with the index; less than the default can slow a busy one."`
 }
 
 // LogConfig configures structured logging to standard error.

@@ -35,6 +35,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -69,6 +70,8 @@ type node struct {
 	replica     *replica.Replica
 	history     *history.History
 	index       *index.Index
+	// statements is nil unless the node serves them.
+	statements *statements.Index
 	// predecessorFiles and referenceService check the references of submissions.
 	predecessorFiles references.PredecessorFiles
 	referenceService *references.Service
@@ -162,6 +165,9 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.index.Close()) }()
+	if n.openStatements(); n.statements != nil {
+		defer func() { err = errors.Join(err, n.statements.Close()) }()
+	}
 	n.openReferenceService()
 	defer n.referenceService.Close()
 
@@ -239,6 +245,9 @@ func (n *node) newLoop() eventloop.Loop {
 func (n *node) handleCommit(result *chain.Result, certificate types.Certificate) {
 	n.history.HandleCommit(result, certificate)
 	n.index.HandleCommit(result)
+	if n.statements != nil {
+		n.statements.HandleCommit(result)
+	}
 	n.metrics.observeCommit(result)
 	n.commits.observeCommit(result)
 }

@@ -1,36 +1,13 @@
 package node
 
 import (
-	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// servesStatements reports whether the node indexes account entries and replays past states.
-func (n *node) servesStatements() bool {
-	return n.home.Config.Index.Statements || n.home.ValidatorKey == nil
-}
-
-// newReplayer returns nil unless the node serves statements.
-func (n *node) newReplayer() *history.Replayer {
-	if !n.servesStatements() {
-		return nil
-	}
-	snapshots := []history.SnapshotSource{history.StoredSnapshots{Store: n.replica.Store, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}}
-	if n.archiver != nil {
-		snapshots = append(snapshots, n.archiveSource)
-	}
-	return history.NewReplayer(n.history, history.ReplayConfig{
-		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, Snapshots: snapshots,
-		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(n.home.Config.AccountsFile) },
-	})
-}
 
 // openQueries opens what the API reads besides the state.
 func (n *node) openQueries() (err error) {
@@ -45,9 +22,6 @@ func (n *node) openQueries() (err error) {
 	indexConfig := index.Config{
 		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
 		CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
-	}
-	if n.servesStatements() {
-		indexConfig.FindAccount = n.replica.State.GetAccount
 	}
 	n.index, err = index.Open(indexConfig)
 	return err

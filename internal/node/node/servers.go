@@ -26,7 +26,8 @@ func (n *node) serveAPI(ctx context.Context) error {
 	})
 	defer batchBundler.Close()
 	dependencies := api.Dependencies{
-		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
+		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index,
+		Statements: n.statements, Replayer: n.newReplayer(),
 		VerifyBatches: n.replica.Signatures.VerifyBatches, Bundler: batchBundler, Evidence: n.replica.Evidence,
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, GetQuorumDelay: n.prober.GetQuorumDelay,

@@ -112,9 +112,7 @@ func (x *Index) findUnindexedHeights() store.RangeSet {
 // backfillHeights indexes the highest unindexed heights, at most as many as a buffer holds. A height that it cannot read
 // is retried after all others.
 func (x *Index) backfillHeights(ctx context.Context) (hasMore bool, err error) {
-	// A silent archive can outlast ctx.
-	for _, err = range prefetch.ReadInOrder(ctx, 1, 1, func(context.Context, int) (any, error) { return nil, x.verifyFiles() }) {
-	}
+	err = x.verifyFiles()
 	heights := x.findUnindexedHeights().Subtract(x.skippedHeights).GetLastRange()
 	if heights.First == 0 || ctx.Err() != nil {
 		x.skippedHeights = nil

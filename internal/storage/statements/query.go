@@ -17,13 +17,11 @@ var (
 	ErrPending = errors.New("still being indexed")
 )
 
-// Posting is what one block did to one account.
+// Posting locates the entries of one account in one block.
 type Posting struct {
 	Height types.Height
 	// Indexes are the rising indexes of the outcomes that have an entry of the account.
 	Indexes []uint32
-	// Change is the sum of those entries.
-	Change int64
 }
 
 // filePart is the heights that one read takes from a file.
@@ -78,13 +76,23 @@ func (x *Index) describeGap(heights store.Range) error {
 	return fmt.Errorf("the statements from height %d are %w", heights.First, ErrPending)
 }
 
-// WaitUntilCovered returns nil once the index has heights for firm, ErrNotKept at once, or ErrPending when ctx ends.
+// CheckCoverage returns nil if the index has heights for firm, and otherwise ErrNotKept or ErrPending.
+func (x *Index) CheckCoverage(firm types.FirmID, heights store.Range) error {
+	_, err := x.watchCoverage(firm, heights)
+	return err
+}
+
+func (x *Index) watchCoverage(firm types.FirmID, heights store.Range) (changed <-chan struct{}, err error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	_, err = x.planRead(firm, heights)
+	return x.changed, err
+}
+
+// WaitUntilCovered is CheckCoverage, but returns ErrPending only when ctx ends.
 func (x *Index) WaitUntilCovered(ctx context.Context, firm types.FirmID, heights store.Range) error {
 	for {
-		x.mutex.RLock()
-		_, err := x.planRead(firm, heights)
-		changed := x.changed
-		x.mutex.RUnlock()
+		changed, err := x.watchCoverage(firm, heights)
 		if !errors.Is(err, ErrPending) {
 			return err
 		}
@@ -141,7 +149,7 @@ func (x *Index) SumChanges(account *types.Account, heights store.Range) (change 
 // VisitPostings calls visit for the postings of account in heights, in order, until it returns false.
 func (x *Index) VisitPostings(account *types.Account, heights store.Range, visit func(Posting) bool) error {
 	visitEncoded := func(encoded *posting) bool {
-		return visit(Posting{encoded.height, encoded.decodeIndexes(), encoded.change})
+		return visit(Posting{encoded.height, encoded.decodeIndexes()})
 	}
 	return x.readAccount(account, heights, func(parts []filePart, livePostings []posting) error {
 		for _, part := range parts {

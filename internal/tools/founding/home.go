@@ -33,7 +33,7 @@ func CreateHome(directory string, validator *types.Validator, overrides []string
 	settings := config.NewDefault()
 	settings.Name, settings.ValidatorKeyFile, settings.Peer.ListenAddress = validator.Name, "validator.key", validator.Address
 	// A new consortium has no follower, so otherwise no node could serve a statement.
-	settings.Index.Statements = true
+	settings.Index.Statements, settings.Index.PruneStatements = true, true
 	if !config.IsLoopbackAddress(validator.Address) {
 		_, port, _ := net.SplitHostPort(validator.Address)
 		settings.Peer.ListenAddress = net.JoinHostPort("", port)
