@@ -23,6 +23,9 @@ func (n *node) openQueries() (err error) {
 		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
 		CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
 	}
+	if n.home.Config.Index.Statements || n.home.ValidatorKey == nil {
+		indexConfig.FindAccount = n.replica.State.GetAccount
+	}
 	n.index, err = index.Open(indexConfig)
 	return err
 }

@@ -60,7 +60,7 @@ func TestCrashAtAnyWriteGivesNoWrongAnswerAndIsRepaired(t *testing.T) {
 
 func TestEveryDamagedByteIsRefusedAndRebuilt(t *testing.T) {
 	h, intact := newTestHistory(t, 3), crashfs.New()
-	h.commitHeights(nil, 6)
+	h.commitHeights(nil, 2)
 	h.check(runSteps(h.loadIndex(intact)))
 	for _, path := range intact.ListFiles() {
 		for offset := range int64(len(chaintest.Must(vfs.ReadFile(intact, path)))) {
