@@ -1,10 +1,6 @@
 package types
 
-import (
-	"crypto/sha256"
-
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-)
+import "github.com/zuvaro-exchange-union/zuvaro/crypto"
 
 // GetRowCount returns the number of transfers, or 1 for an action.
 func (b *BatchBody) GetRowCount() int { return max(len(b.Transfers), 1) }
@@ -51,25 +47,4 @@ func (o Outcome) FindDifferingField(other *Outcome) string {
 		return "group"
 	}
 	return ""
-}
-
-// AddOutcomeLeaves adds the hash of each row's outcome to builder. The batch is not an action, and salts
-// holds the rows' concatenated salts. It is faster than Outcome.GetHash, which encodes each row again.
-func (b *Batch) AddOutcomeLeaves(builder *crypto.MerkleBuilder, statuses []Status, salts []byte) {
-	var buffer [maxOutcomeSize]byte
-	var leaf Hash
-	hasher, outcome, rows := sha256.New(), b.GetRowOutcome(0), b.Bytes[b.getRowsOffset():]
-	for row := range b.Transfers {
-		outcome.Status = statuses[row]
-		if b.Kind == GroupBatch {
-			outcome.Firm, outcome.GroupIndex = b.GetRowFirm(row), uint16(row)
-		}
-		*(*Salt)(buffer[:]) = Salt(salts[row*len(Salt{}):])
-		size := b.Transfers[row].getEncodedSize()
-		hasher.Reset()
-		hasher.Write(append(outcome.appendHeader(buffer[:len(Salt{})]), rows[:size]...))
-		hasher.Sum(leaf[:0])
-		builder.AddLeaf(leaf)
-		rows = rows[size:]
-	}
 }

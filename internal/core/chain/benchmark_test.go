@@ -86,7 +86,9 @@ func BenchmarkBlock(b *testing.B) {
 					endStage("1-hash")
 					slice := chaintest.Must(types.DecodeHashedSlice(sent.Bytes, hash, bundles))
 					endStage("2-decode")
-					requireNoError(b, execution.AddSlice(slice))
+					prepared := chain.PrepareSlice(execution.GetView(), slice)
+					endStage("3-prepare")
+					requireNoError(b, execution.AddPreparedSlice(prepared))
 					endStage("4-execute")
 				}
 				result := chaintest.Must(execution.Finish(block))

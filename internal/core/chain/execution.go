@@ -101,8 +101,26 @@ func (e *Execution) readLedger(read func()) error {
 	return nil
 }
 
+// PreparedSlice is a slice with the part of its execution that depends on no state.
+type PreparedSlice struct {
+	slice *types.Slice
+	// preparation is nil once an execution has consumed it.
+	preparation *ledger.Preparation
+}
+
+// PrepareSlice prepares slice for the block of view. Unlike AddSlice, its calls run in parallel.
+func PrepareSlice(view *schedule.View, slice *types.Slice) *PreparedSlice {
+	return &PreparedSlice{slice: slice, preparation: ledger.Prepare(view.Protocol, slice.Batches)}
+}
+
 // AddSlice executes the next slice. It checks no signature. After an error nothing has changed.
 func (e *Execution) AddSlice(slice *types.Slice) error {
+	return e.AddPreparedSlice(&PreparedSlice{slice: slice})
+}
+
+// AddPreparedSlice is AddSlice. Several executions may take prepared, but not concurrently; all but the first prepare it again.
+func (e *Execution) AddPreparedSlice(prepared *PreparedSlice) error {
+	slice := prepared.slice
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.update != nil {
@@ -124,8 +142,12 @@ func (e *Execution) AddSlice(slice *types.Slice) error {
 	if err := e.chargeWork(slice); err != nil {
 		return fmt.Errorf("%w: slice %d %w", ErrInvalidBlock, len(e.sliceHashes), err)
 	}
+	preparation := prepared.preparation
+	if prepared.preparation = nil; preparation == nil {
+		preparation = ledger.Prepare(e.parent.view.Protocol, slice.Batches)
+	}
 	return e.readLedger(func() {
-		e.batches.ExecuteBatches(slice.Batches)
+		e.batches.ExecutePrepared(preparation)
 		e.sliceHashes, e.byteCount, e.signatureCount = append(e.sliceHashes, slice.Hash), byteCount, signatureCount
 	})
 }

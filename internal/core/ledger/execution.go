@@ -34,10 +34,9 @@ type executionBuffers struct {
 	entries      entryList
 	rankWords    []rankWord
 	changes      []changedAccount
-	// rowIDs, rowAccounts and hashes are scratch space for one run.
+	// rowIDs and rowAccounts are scratch space for one run.
 	rowIDs      []types.AccountID
 	rowAccounts []*overlayAccount
-	hashes      []types.Hash
 }
 
 // Begin starts the block that view decides. It does not modify the ledger.
@@ -63,19 +62,19 @@ func (e *Execution) detachDirectory() {
 	}
 }
 
-// ExecuteBatches executes batches in order. Each gets outcomes, so nothing can fail.
-func (e *Execution) ExecuteBatches(batches []*types.Batch) {
+// ExecutePrepared executes the batches of preparation in order, and consumes it. Each gets outcomes, so nothing can fail.
+func (e *Execution) ExecutePrepared(preparation *Preparation) {
+	if preparation.protocol != e.view.Protocol {
+		preparation = Prepare(e.view.Protocol, preparation.batches)
+	}
+	defer preparation.release()
+	batches, rows := preparation.batches, preparation.rows
 	if len(e.results.batches) == 0 && len(batches) > 0 {
 		e.acquireBuffers()
 	}
 	for len(batches) > 0 {
-		// An action ends a run, because it can open accounts and move the overlay's slots.
-		batchCount, rowCount := 0, 0
-		for hasAction := false; batchCount < len(batches) && rowCount < prefetchRowCount && !hasAction; batchCount++ {
-			rowCount, hasAction = rowCount+len(batches[batchCount].Transfers), batches[batchCount].Kind == types.ActionBatch
-		}
-		e.executeRun(batches[:batchCount], rowCount)
-		batches = batches[batchCount:]
+		batchCount, rowCount := measureRun(batches)
+		e.executeRun(takePrefix(&batches, batchCount), rows.takeRows(rowCount))
 	}
 }
 
@@ -90,16 +89,17 @@ func (e *Execution) acquireBuffers() {
 	e.references.entries = resetBuffer(e.buffers.entries, e.ledger.lastEntryCount*entrySize)
 }
 
-func (e *Execution) executeRun(batches []*types.Batch, rowCount int) {
-	accounts := e.resolveRowAccounts(batches, rowCount)
-	referenceHashes := e.hashReferences(batches, rowCount)
-	e.references.prefetchKeys(batches, referenceHashes)
+func (e *Execution) executeRun(batches []*types.Batch, rows preparedRows) {
+	first, accounts, remainingRows := e.results.GetOutcomeCount(), e.resolveRowAccounts(batches, len(rows.keys)), rows
+	e.references.prefetchKeys(batches, rows.keys)
 	for _, batch := range batches {
-		count := len(batch.Transfers)
-		e.executeBatch(batch, referenceHashes[:count], accounts[:2*count])
-		referenceHashes, accounts = referenceHashes[count:], accounts[2*count:]
+		batchRows := remainingRows.takeRows(len(batch.Transfers))
+		e.executeBatch(batch, &batchRows, takePrefix(&accounts, 2*len(batch.Transfers)))
 	}
-	e.results.hashLeaves()
+	if len(rows.leaves) > 0 && e.results.isOfProtocol4 {
+		e.results.addPreparedLeaves(first, &rows)
+	}
+	e.results.hashLeaves(e.results.GetOutcomeCount())
 }
 
 // resolveRowAccounts returns the debit account and the credit account of each row.
@@ -119,10 +119,10 @@ func (e *Execution) resolveRowAccounts(batches []*types.Batch, rowCount int) []*
 	return accounts
 }
 
-func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash, accounts []*overlayAccount) {
+func (e *Execution) executeBatch(batch *types.Batch, rows *preparedRows, accounts []*overlayAccount) {
 	first := e.results.GetOutcomeCount()
 	statuses := e.results.appendBatch(batch)
-	if !e.useKeys(batch, referenceHashes, statuses, first) {
+	if !e.useKeys(batch, rows, statuses, first) {
 		return
 	}
 	settleRow := func(row int) types.Status {
@@ -146,7 +146,7 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 
 // useKeys uses the batch's id and references, and reports whether the batch executes. If not, statuses
 // are final. If so, they mark the rows whose reference was already used.
-func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
+func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []types.Status, first int) bool {
 	e.references.lockTable(2*len(statuses) + 2)
 	defer e.references.unlockTable()
 	if len(e.references.entries) == 0 && e.view.Protocol != types.Protocol1 {
@@ -162,13 +162,14 @@ func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, st
 		return false
 	case batch.Kind == types.ActionBatch:
 		statuses[0] = types.StatusDuplicateReference
-		return !e.postsDuplicate(batch) && e.useRow(e.getActionKey(batch), batch, 0, first)
+		key, extendedKey := e.getActionKeys(batch)
+		return !e.postsDuplicate(batch) && e.useRow(key, extendedKey, batch, 0, first)
 	case batch.Kind == types.GroupBatch:
-		return e.useGroupKeys(batch, referenceHashes, statuses, first)
+		return e.useGroupKeys(batch, rows, statuses, first)
 	}
 	for row := range statuses {
 		statuses[row] = types.StatusDuplicateReference
-		if e.useRow(getHashKey(&referenceHashes[row]), batch, row, first+row) {
+		if e.useRow(&rows.keys[row], rows.findExtendedKey(row), batch, row, first+row) {
 			statuses[row] = types.StatusSettled
 		}
 	}
@@ -182,12 +183,12 @@ func fillStatuses(statuses []types.Status, status types.Status) {
 }
 
 // useGroupKeys uses all of a group's references or none.
-func (e *Execution) useGroupKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
+func (e *Execution) useGroupKeys(batch *types.Batch, rows *preparedRows, statuses []types.Status, first int) bool {
 	fillStatuses(statuses, types.StatusGroupRefused)
 	keys := make([]rowKey, 0, 2*types.MaxGroupTransfers)
 	for row := range statuses {
 		earlierKeys := keys
-		keys = appendRowKeys(keys, row, getHashKey(&referenceHashes[row]), e.findExtendedRowKey(batch, row))
+		keys = appendRowKeys(keys, row, &rows.keys[row], rows.findExtendedKey(row))
 		for index := len(earlierKeys); index < len(keys); index++ {
 			key := &keys[index].windowKey
 			if e.isDuplicate(key, batch, row) || slices.ContainsFunc(earlierKeys, func(earlier rowKey) bool { return e.areDuplicates(key, &earlier.windowKey) }) {

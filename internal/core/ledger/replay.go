@@ -73,9 +73,8 @@ func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses [
 		return
 	}
 	r.entries = r.entries.appendEntry(new(getBatchKey(&batch.ID)), first)
-	appendRow := func(key *windowKey, row int) {
-		r.entries = r.entries.appendEntry(key, first+row)
-		if extendedKey := execution.findExtendedRowKey(batch, row); extendedKey != nil {
+	appendRow := func(key, extendedKey *windowKey, row int) {
+		if r.entries = r.entries.appendEntry(key, first+row); extendedKey != nil {
 			r.entries = r.entries.appendEntry(extendedKey, first+row)
 		}
 	}
@@ -83,13 +82,15 @@ func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses [
 	case statuses[0] == types.StatusUnauthorized && !execution.directory.IsAuthorized(batch):
 	case batch.Kind != types.TransferBatch && slices.Contains(statuses, types.StatusDuplicateReference):
 	case batch.Kind == types.ActionBatch:
-		appendRow(execution.getActionKey(batch), 0)
+		key, extendedKey := execution.getActionKeys(batch)
+		appendRow(key, extendedKey, 0)
 		r.entries = append(r.entries, execution.listPostedEntries(batch, statuses[0], first)...)
 	default:
-		referenceHashes := execution.hashReferences([]*types.Batch{batch}, len(statuses))
+		prepared := prepareKeys(execution.view.Protocol, []*types.Batch{batch})
+		defer prepared.release()
 		for row, status := range statuses {
 			if status != types.StatusDuplicateReference {
-				appendRow(getHashKey(&referenceHashes[row]), row)
+				appendRow(&prepared.rows.keys[row], prepared.rows.findExtendedKey(row), row)
 			}
 		}
 	}

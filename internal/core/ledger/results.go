@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/cipher"
-	"encoding/binary"
 	"iter"
 	"slices"
 	"sort"
@@ -17,7 +16,7 @@ const saltSize = len(types.Salt{})
 // Results are the outcomes of one block, in order. They are immutable and safe for concurrent use.
 // Only statuses and effects are held; the rest of each outcome is in the block.
 type Results struct {
-	// saltKey derives each salt that setRowSalts does not replace: the AES encryption of its 128-bit index.
+	// saltKey derives each salt that no types.RowSaltSeed does: the AES encryption of its 128-bit index.
 	saltKey       saltKey
 	getSaltCipher func() cipher.Block
 	isOfProtocol4 bool
@@ -29,10 +28,8 @@ type Results struct {
 	// Those precede the first batch.
 	effects map[int]*types.Outcome
 
-	// builder, saltStream and salts exist from the first hashed leaf until tree is set.
+	// builder exists from the first hashed leaf until tree is set.
 	builder    *crypto.MerkleBuilder
-	saltStream cipher.Stream
-	salts      []byte
 	treeOnce   sync.Once
 	tree       *crypto.PrunedMerkleTree
 	indexOnce  sync.Once
@@ -71,37 +68,12 @@ func (r *Results) appendEffect(effect types.Outcome) {
 	r.statuses = append(r.statuses, effect.Status)
 }
 
-// hashLeaves hashes the outcomes that have no leaf yet. The last batch must have all of its outcomes.
-func (r *Results) hashLeaves() {
-	if r.builder == nil {
-		r.builder, r.saltStream = new(crypto.MerkleBuilder), cipher.NewCTR(r.getSaltCipher(), make([]byte, saltSize))
-		r.salts = make([]byte, r.getExpiredRowCount()*saltSize)
-		r.saltStream.XORKeyStream(r.salts, r.salts)
-		for index := range r.getExpiredRowCount() {
-			r.builder.AddLeaf(r.hashOutcome(index))
-		}
-	}
-	for batchIndex := r.findBatch(r.builder.GetLeafCount()); r.builder.GetLeafCount() < len(r.statuses); batchIndex++ {
-		first, count := r.GetRangeAt(batchIndex)
-		r.salts = append(r.salts[:0], make([]byte, count*saltSize)...)
-		r.saltStream.XORKeyStream(r.salts, r.salts)
-		if batch := r.batches[batchIndex]; batch.Kind != types.ActionBatch {
-			r.setRowSalts(r.salts, first)
-			batch.AddOutcomeLeaves(r.builder, r.statuses[first:], r.salts)
-			continue
-		}
-		for offset := range count {
-			r.builder.AddLeaf(r.hashOutcome(first + offset))
-		}
-	}
-}
-
 func (r *Results) hashOutcome(index int) types.Hash { return new(r.GetOutcome(index)).GetHash() }
 
 func (r *Results) getTree() *crypto.PrunedMerkleTree {
 	r.treeOnce.Do(func() {
-		r.hashLeaves()
-		r.tree, r.builder, r.saltStream, r.salts = r.builder.BuildTree(), nil, nil, nil
+		r.hashLeaves(len(r.statuses))
+		r.tree, r.builder = r.builder.BuildTree(), nil
 	})
 	return r.tree
 }
@@ -189,18 +161,6 @@ func (r *Results) GetStatuses(first, count int) []byte {
 		statuses[offset] = byte(status)
 	}
 	return statuses
-}
-
-// GetSalts returns the concatenated salts of count outcomes from index first.
-func (r *Results) GetSalts(first, count int) []byte {
-	salts, saltCipher := make([]byte, count*saltSize), r.getSaltCipher()
-	for offset := range count {
-		salt := salts[offset*saltSize:][:saltSize]
-		binary.BigEndian.PutUint64(salt[8:], uint64(first+offset))
-		saltCipher.Encrypt(salt, salt)
-	}
-	r.setRowSalts(salts, first)
-	return salts
 }
 
 // GetBatches returns the block's batches in order. The caller must not modify the slice.

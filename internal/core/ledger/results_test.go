@@ -58,7 +58,7 @@ func TestResultsTreeEqualsTheMerkleTreeOfTheOutcomes(t *testing.T) {
 		random, results := rand.New(rand.NewPCG(uint64(batchCount), 1)), newResults(saltKey{byte(batchCount)}, new(types.Context))
 		for range batchCount {
 			if appendRandomBatch(t, results, random); random.IntN(4) == 0 {
-				results.hashLeaves()
+				results.hashLeaves(results.GetOutcomeCount())
 			}
 		}
 		leaves := make([]types.Hash, results.GetOutcomeCount())
@@ -119,7 +119,7 @@ func BenchmarkResults(b *testing.B) {
 			for _, batch := range run {
 				fillStatuses(results.appendBatch(batch), types.StatusSettled)
 			}
-			results.hashLeaves()
+			results.hashLeaves(results.GetOutcomeCount())
 		}
 		results.GetRoot()
 		return results

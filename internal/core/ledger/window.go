@@ -166,16 +166,16 @@ func (o *windowOverlay) lockTable(count int) {
 
 func (o *windowOverlay) unlockTable() { o.base.mutex.Unlock() }
 
-// prefetchKeys brings the buckets of the batches' ids and of referenceHashes into the cache.
-func (o *windowOverlay) prefetchKeys(batches []*types.Batch, referenceHashes []types.Hash) {
+// prefetchKeys brings the buckets of the batches' ids and of rowKeys into the cache.
+func (o *windowOverlay) prefetchKeys(batches []*types.Batch, rowKeys []windowKey) {
 	o.lockTable(0)
 	defer o.unlockTable()
 	hashes := o.hashes[:0]
 	for _, batch := range batches {
 		hashes = append(hashes, getHashKey(&batch.ID).getTableHash())
 	}
-	for index := range referenceHashes {
-		hashes = append(hashes, getHashKey(&referenceHashes[index]).getTableHash())
+	for index := range rowKeys {
+		hashes = append(hashes, rowKeys[index].getTableHash())
 	}
 	o.base.table.prefetchBuckets(hashes, o.base.sequences[0])
 	o.hashes = hashes
@@ -224,4 +224,16 @@ func (o *windowOverlay) addKey(key *windowKey, outcomeIndex int) {
 	w.table.insertKey(key, w.getPendingSequence()+uint32(o.entries.getCount()), w.sequences[0])
 	w.pendingCount++
 	o.entries = o.entries.appendEntry(key, outcomeIndex)
+}
+
+// addUnrelatedKey is addKey if the tags show that no entry is related to key, as for almost every row. Otherwise it
+// reports false and changes nothing. The table must be locked.
+func (o *windowOverlay) addUnrelatedKey(key *windowKey, outcomeIndex int) bool {
+	w := o.base
+	if !w.table.insertNewTag(key, w.getPendingSequence()+uint32(o.entries.getCount()), w.sequences[0]) {
+		return false
+	}
+	w.pendingCount++
+	o.entries = o.entries.appendEntry(key, outcomeIndex)
+	return true
 }

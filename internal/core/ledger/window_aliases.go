@@ -23,14 +23,6 @@ func findExtendedKey(protocol types.ProtocolVersion, firm types.FirmID, query ty
 	return nil
 }
 
-// findExtendedRowKey is findExtendedKey for a row of batch. It does not hash the terms of a row in plain ASCII.
-func (e *Execution) findExtendedRowKey(batch *types.Batch, row int) *windowKey {
-	if !lookalike.MayHaveExtendedSpelling(batch.GetRowReference(row)) {
-		return nil
-	}
-	return findExtendedKey(e.view.Protocol, batch.GetRowFirm(row), batch.GetRowQuery(row))
-}
-
 // rowKey is one key of the row at an index of a group.
 type rowKey struct {
 	windowKey

@@ -33,7 +33,7 @@ func putReferencePreimage(first, second *types.Hash, firm types.FirmID, referenc
 	}
 }
 
-// getHashKey returns the key in a hash that hashReferences returned.
+// getHashKey returns the first bytes of hash as a key.
 func getHashKey(hash *types.Hash) *windowKey { return (*windowKey)(hash[:]) }
 
 func (k *windowKey) markAsReference() { k[len(k)-1] &^= 1 }

@@ -22,9 +22,13 @@ const (
 )
 
 // putFoldedPreimage writes the 64 bytes that are hashed for a row's key: the firm and the folded reference, padded with zeros.
+// reference has at most types.MaxReferenceLength bytes.
 func putFoldedPreimage(first, second *types.Hash, firm types.FirmID, reference string) {
-	var buffer [types.MaxReferenceLength]byte
-	preimage := getFormPreimage(firm, lookalike.AppendFolded(buffer[:0], reference))
+	var preimage [2 + types.MaxReferenceLength]byte
+	binary.BigEndian.PutUint16(preimage[:], uint16(firm))
+	if length := len(lookalike.AppendFolded(preimage[:2], reference)); length < 2+len(reference) {
+		clear(preimage[length:]) // Folding has shortened the reference in place.
+	}
 	*first, *second = types.Hash(preimage[:]), types.Hash(preimage[crypto.HashSize:])
 }
 
@@ -147,9 +151,12 @@ func (e *Execution) areDuplicates(left, right *windowKey) bool {
 	return *left == *right || (e.view.Protocol != types.Protocol1 && left.getRelation(right) >= lookalikeWithSameTerms)
 }
 
-// useRow records key at outcomeIndex, and reports false instead if the row is a duplicate. The table must be locked.
-func (e *Execution) useRow(key *windowKey, batch *types.Batch, row, outcomeIndex int) bool {
-	extendedKey := e.findExtendedRowKey(batch, row)
+// useRow records key and extendedKey, unless that is nil, at outcomeIndex. It reports false instead if the row is a duplicate.
+// The table must be locked.
+func (e *Execution) useRow(key, extendedKey *windowKey, batch *types.Batch, row, outcomeIndex int) bool {
+	if extendedKey == nil && !e.hasProtocol1Keys && e.references.addUnrelatedKey(key, outcomeIndex) {
+		return true
+	}
 	if e.isDuplicate(key, batch, row) || (extendedKey != nil && e.references.hasDuplicateRow(extendedKey)) {
 		return false
 	}
@@ -159,36 +166,8 @@ func (e *Execution) useRow(key *windowKey, batch *types.Batch, row, outcomeIndex
 	return true
 }
 
-func (e *Execution) getActionKey(batch *types.Batch) *windowKey {
-	return new(getRowKey(e.view.Protocol, batch.GetRowFirm(0), batch.GetRowQuery(0)))
-}
-
-// hashReferences returns for each row a hash that starts with its windowKey.
-func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types.Hash {
-	e.buffers.hashes = slices.Grow(e.buffers.hashes[:0], 3*rowCount)[:3*rowCount]
-	preimages, digests := e.buffers.hashes[:2*rowCount], e.buffers.hashes[2*rowCount:]
-	isProtocol1, putPreimage := e.view.Protocol == types.Protocol1, putFoldedPreimage
-	if isProtocol1 {
-		putPreimage = putReferencePreimage
-	}
-	next := 0
-	for _, batch := range batches {
-		for row := range batch.Transfers {
-			putPreimage(&preimages[next], &preimages[next+1], batch.GetRowFirm(row), batch.Transfers[row].Reference)
-			next += 2
-		}
-	}
-	crypto.HashPairs(digests, preimages)
-	next = 0
-	for _, batch := range batches {
-		for row := range batch.Transfers {
-			if key := getHashKey(&digests[next]); isProtocol1 {
-				key.markAsReference()
-			} else {
-				key.completeRowKey(batch.GetRowFirm(row), batch.Transfers[row].GetReferenceQuery())
-			}
-			next++
-		}
-	}
-	return digests
+// getActionKeys returns the key of the action's reference, and that of its extended spelling or nil.
+func (e *Execution) getActionKeys(batch *types.Batch) (key, extendedKey *windowKey) {
+	firm, query := batch.GetRowFirm(0), batch.GetRowQuery(0)
+	return new(getRowKey(e.view.Protocol, firm, query)), findExtendedKey(e.view.Protocol, firm, query)
 }

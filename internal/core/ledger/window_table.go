@@ -102,6 +102,35 @@ func (t *windowTable) insertKey(key *windowKey, sequence, oldestSequence uint32)
 	insertSlot(segment, index, getKeyTag(hash), sequence, oldestSequence)
 }
 
+// insertNewTag is insertKey if no slot that findSequences reads has the tag of key. Otherwise it reports false.
+func (t *windowTable) insertNewTag(key *windowKey, sequence, oldestSequence uint32) bool {
+	hash := key.getTableHash()
+	segment, first := t.findBucket(hash)
+	for index := first; !segment[index].hasTag(getKeyTag(hash)); {
+		if segment[index].overflowSequence < oldestSequence {
+			insertSlot(segment, first, getKeyTag(hash), sequence, oldestSequence)
+			return true
+		}
+		if index = getNextSlot(index, len(segment)); index == first {
+			break
+		}
+	}
+	return false
+}
+
+// hasTag reports whether a slot, expired or not, has tag. It compares four at once.
+func (b *windowBucket) hasTag(tag uint16) bool {
+	const lowBits, highBits = 0x0001_0001_0001_0001, 0x8000_8000_8000_8000
+	pattern := uint64(tag) * lowBits
+	first, second, third := joinTags((*[4]uint16)(b.tags[:]))^pattern, joinTags((*[4]uint16)(b.tags[4:]))^pattern, joinTags((*[4]uint16)(b.tags[6:]))^pattern
+	return ((first-lowBits)&^first|(second-lowBits)&^second|(third-lowBits)&^third)&highBits != 0
+}
+
+// joinTags compiles to one load.
+func joinTags(tags *[4]uint16) uint64 {
+	return uint64(tags[0]) | uint64(tags[1])<<16 | uint64(tags[2])<<32 | uint64(tags[3])<<48
+}
+
 // insertSlot uses the first free slot from segment[index] on.
 func insertSlot(segment []windowBucket, index int, tag uint16, sequence, oldestSequence uint32) {
 	for ; ; index = getNextSlot(index, len(segment)) {

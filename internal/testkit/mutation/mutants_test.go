@@ -87,8 +87,8 @@ var mutants = []mutant{
 
 	{"API reads without the barrier", blackBox, []patch{{"internal/node/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
 	{"used reference executes again", blackBox, []patch{{
-		"internal/core/ledger/execution.go", "if e.useRow(getHashKey(&referenceHashes[row]), batch, row, first+row) {",
-		"if e.useRow(getHashKey(&referenceHashes[row]), batch, row, first+row); true {",
+		"internal/core/ledger/execution.go", "if e.useRow(&rows.keys[row], rows.findExtendedKey(row), batch, row, first+row) {",
+		"if e.useRow(&rows.keys[row], rows.findExtendedKey(row), batch, row, first+row); true {",
 	}}},
 
 	{"state sync leaves the node's branch", blockSync, []patch{{"internal/network/blocksync/statesync.go", "err == nil || s.local.getTip() == 0", "true"}}},

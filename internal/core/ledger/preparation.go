@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Preparation is the part of the execution of some batches that depends on no state: folding, keys, salts and leaves.
+// Any number of them can be computed in parallel, so that only accounts and the window remain for the serial part.
+// Each array has one element for each row of the batches that are no actions.
+type Preparation struct {
+	protocol types.ProtocolVersion
+	batches  []*types.Batch
+	rows     preparedRows
+	// hasher holds rows.leaves, and hashes is scratch space.
+	hasher types.OutcomeHasher
+	hashes []types.Hash
+}
+
+// preparedRows describes consecutive rows.
+type preparedRows struct {
+	keys []windowKey
+	// extendedKeys is empty if no row has an extended spelling, and otherwise zero for each row without one.
+	extendedKeys []windowKey
+	// leaves are those of the rows if they settle. Both are empty before types.Protocol4.
+	salts  []byte
+	leaves []types.Hash
+}
+
+// takeRows removes the first count rows from r, and returns them.
+func (r *preparedRows) takeRows(count int) preparedRows {
+	return preparedRows{takePrefix(&r.keys, count), takePrefix(&r.extendedKeys, count), takePrefix(&r.salts, count*saltSize), takePrefix(&r.leaves, count)}
+}
+
+func takePrefix[T any](elements *[]T, count int) (prefix []T) {
+	if len(*elements) > 0 {
+		prefix, *elements = (*elements)[:count], (*elements)[count:]
+	}
+	return prefix
+}
+
+// findExtendedKey returns the key of the extended spelling of row, or nil.
+func (r *preparedRows) findExtendedKey(row int) *windowKey {
+	if len(r.extendedKeys) == 0 || r.extendedKeys[row] == (windowKey{}) {
+		return nil
+	}
+	return &r.extendedKeys[row]
+}
+
+var idlePreparations = sync.Pool{New: func() any { return new(Preparation) }}
+
+// Prepare returns the preparation of batches for a block of protocol. One call of Execution.ExecutePrepared consumes it.
+func Prepare(protocol types.ProtocolVersion, batches []*types.Batch) *Preparation {
+	p := prepareKeys(protocol, batches)
+	if protocol >= types.Protocol4 {
+		p.hashSettledLeaves()
+	}
+	return p
+}
+
+// prepareKeys is Prepare without salts and leaves.
+func prepareKeys(protocol types.ProtocolVersion, batches []*types.Batch) *Preparation {
+	p := idlePreparations.Get().(*Preparation)
+	p.protocol, p.batches = protocol, batches
+	p.rows = preparedRows{keys: p.rows.keys[:0], extendedKeys: p.rows.extendedKeys[:0], salts: p.rows.salts[:0]}
+	for len(batches) > 0 {
+		batchCount, rowCount := measureRun(batches)
+		p.addKeys(batches[:batchCount], rowCount)
+		batches = batches[batchCount:]
+	}
+	if count := len(p.rows.extendedKeys); count > 0 {
+		p.rows.extendedKeys = append(p.rows.extendedKeys, make([]windowKey, len(p.rows.keys)-count)...)
+	}
+	return p
+}
+
+func (p *Preparation) release() {
+	p.batches = nil
+	idlePreparations.Put(p)
+}
+
+// measureRun returns the first batches whose hashes and cache misses are taken together. An action ends a run,
+// because it can open accounts and move the overlay's slots.
+func measureRun(batches []*types.Batch) (batchCount, rowCount int) {
+	for hasAction := false; batchCount < len(batches) && rowCount < prefetchRowCount && !hasAction; batchCount++ {
+		rowCount, hasAction = rowCount+len(batches[batchCount].Transfers), batches[batchCount].Kind == types.ActionBatch
+	}
+	return batchCount, rowCount
+}
+
+// addKeys appends getRowKey and findExtendedKey of each of the rowCount rows of batches.
+func (p *Preparation) addKeys(batches []*types.Batch, rowCount int) {
+	p.hashes = slices.Grow(p.hashes[:0], 3*rowCount)[:3*rowCount]
+	preimages, digests := p.hashes[:2*rowCount], p.hashes[2*rowCount:]
+	next := 0
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			if firm, reference := batch.GetRowFirm(row), batch.Transfers[row].Reference; p.protocol == types.Protocol1 {
+				putReferencePreimage(&preimages[next], &preimages[next+1], firm, reference)
+			} else {
+				putFoldedPreimage(&preimages[next], &preimages[next+1], firm, reference)
+			}
+			next += 2
+		}
+	}
+	crypto.HashPairs(digests, preimages)
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			p.addKey(getHashKey(&digests[row]), batch.GetRowFirm(row), &batch.Transfers[row])
+		}
+		digests = digests[len(batch.Transfers):]
+	}
+}
+
+// addKey completes and appends key, which is the hash of the row's preimage.
+func (p *Preparation) addKey(key *windowKey, firm types.FirmID, transfer *types.Transfer) {
+	rows, query := &p.rows, transfer.GetReferenceQuery()
+	if p.protocol == types.Protocol1 {
+		key.markAsReference()
+	} else {
+		key.completeRowKey(firm, query)
+	}
+	if lookalike.MayHaveExtendedSpelling(query.Reference) {
+		if extendedKey := findExtendedKey(p.protocol, firm, query); extendedKey != nil {
+			rows.extendedKeys = append(append(rows.extendedKeys, make([]windowKey, len(rows.keys)-len(rows.extendedKeys))...), *extendedKey)
+		}
+	}
+	rows.keys = append(rows.keys, *key)
+}
+
+func (p *Preparation) hashSettledLeaves() {
+	for _, batch := range p.batches {
+		p.hasher.AddSalts(batch.GetRowSaltSeed(), 0, len(batch.Transfers))
+	}
+	p.rows.salts = appendSalts(p.rows.salts, p.hasher.Finish())
+	salts := p.rows.salts
+	for _, batch := range p.batches {
+		if batch.Kind != types.ActionBatch {
+			p.hasher.AddRows(batch, nil, takePrefix(&salts, len(batch.Transfers)*saltSize))
+		}
+	}
+	p.rows.leaves = p.hasher.Finish()
+}
