@@ -31,11 +31,19 @@ func NewAsset[T ~string | ~[]byte](code T, decimals uint8) (Asset, error) {
 	return asset, nil
 }
 
+// assetCodeCharacters is 1 for each character that a code may have.
+var assetCodeCharacters = func() (table [256]uint8) {
+	for _, character := range "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789" {
+		table[character] = 1
+	}
+	return table
+}()
+
 // setAsset fills a zero asset in place, because copying the struct after bytewise stores stalls the processor.
 func setAsset[T ~string | ~[]byte](asset *Asset, code T, decimals uint8) error {
 	isValid := len(code) >= 1 && len(code) <= MaxAssetCodeLength && decimals <= MaxAssetDecimals
 	for index := 0; isValid && index < len(code); index++ {
-		isValid = (code[index] >= 'A' && code[index] <= 'Z') || (code[index] >= '0' && code[index] <= '9')
+		isValid = assetCodeCharacters[code[index]] == 1
 		asset.code[index] = code[index]
 	}
 	if !isValid {

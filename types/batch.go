@@ -228,7 +228,9 @@ func (b *BatchBody) readTransfers(reader *codec.Reader, maxCount int) {
 		reader.Fail("batch has no transfer")
 	}
 	for index := 0; index < len(b.Transfers) && reader.GetError() == nil; index++ {
-		if b.Transfers[index].readFields(reader); !b.Transfers[index].Options.IsZero() && !b.HasCheckedHash() {
+		if size := b.Transfers[index].readCommonRow(reader.PeekRemaining()); size > 0 {
+			reader.ReadFixed(size)
+		} else if b.Transfers[index].readFields(reader); !b.Transfers[index].Options.IsZero() && !b.HasCheckedHash() {
 			reader.Fail("row %d has optional fields, which need a batch of version %d", index, batchVersion2)
 		}
 	}

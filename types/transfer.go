@@ -3,12 +3,14 @@ package types
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 	"unsafe"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 )
 
 // Transfer moves Amount from Debit to Credit. Its identity is the signing firm and Reference.
@@ -30,15 +32,8 @@ const optionsBit = 0x80
 
 // ValidateReference accepts 1 to 64 bytes of UTF-8 without control characters.
 func ValidateReference(reference string) error {
-	isPrintableASCII := true
-	for index := range len(reference) {
-		if reference[index]-' ' > '~'-' ' {
-			isPrintableASCII = false
-			break
-		}
-	}
 	if len(reference) < 1 || len(reference) > MaxReferenceLength ||
-		(!isPrintableASCII && (!utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl))) {
+		(!lookalike.IsPrintableASCII(reference) && (!utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl))) {
 		return fmt.Errorf("reference %.80q must be 1 to %d bytes of UTF-8 without control characters", reference, MaxReferenceLength)
 	}
 	return nil
@@ -93,4 +88,39 @@ func (t *Transfer) readFields(reader *codec.Reader) {
 	if err := t.Validate(); err != nil {
 		reader.Fail("%w", err)
 	}
+}
+
+// commonRowPrefixSize covers the fields before the reference in readCommonRow.
+const commonRowPrefixSize = 3*binary.MaxVarintLen64 + 8 + 3
+
+// readCommonRow is readFields, about three times as fast, for a valid row at the start of data that has
+// a code of at most 8 characters, an ASCII reference and no options. It returns the row's size, or 0 and leaves t unchanged.
+func (t *Transfer) readCommonRow(data []byte) int {
+	if len(data) < commonRowPrefixSize {
+		return 0
+	}
+	debit, debitSize := codec.DecodeUvarint((*[binary.MaxVarintLen64]byte)(data))
+	credit, creditSize := codec.DecodeUvarint((*[binary.MaxVarintLen64]byte)(data[debitSize:]))
+	amount, amountSize := codec.DecodeUvarint((*[binary.MaxVarintLen64]byte)(data[debitSize+creditSize:]))
+	asset := data[debitSize+creditSize+amountSize:]
+	codeLength := int(asset[0])
+	if debitSize == 0 || creditSize == 0 || amountSize == 0 || amount-1 >= uint64(MaxAmount) || codeLength < 1 || codeLength > 8 {
+		return 0
+	}
+	isValid := uint8(1)
+	for _, character := range asset[1 : 1+codeLength] {
+		isValid &= assetCodeCharacters[character]
+	}
+	decimals, length, rest := asset[1+codeLength], int(asset[2+codeLength]), asset[3+codeLength:]
+	if isValid == 0 || decimals > MaxAssetDecimals || length < 1 || length > min(MaxReferenceLength, len(rest)) {
+		return 0
+	}
+	reference := unsafe.String(&rest[0], length) //nolint:gosec // A batch's bytes are immutable.
+	if !lookalike.IsPrintableASCII(reference) {
+		return 0
+	}
+	t.Debit, t.Credit, t.Amount, t.Reference = AccountID(debit), AccountID(credit), Amount(amount), reference
+	binary.LittleEndian.PutUint64(t.Asset.code[:], binary.LittleEndian.Uint64(asset[1:])&(math.MaxUint64>>(64-8*codeLength)))
+	t.Asset.codeLength, t.Asset.decimals = uint8(codeLength), decimals
+	return len(data) - len(rest) + length
 }

@@ -67,6 +67,9 @@ func (r *Reader) GetOffset() int { return r.offset }
 // GetRemainingCount returns the number of unread bytes.
 func (r *Reader) GetRemainingCount() int { return len(r.data) - r.offset }
 
+// PeekRemaining returns the unread bytes, without consuming or copying them.
+func (r *Reader) PeekRemaining() []byte { return r.data[r.offset:] }
+
 // Finish returns the first error, or an error if bytes remain.
 func (r *Reader) Finish() error {
 	if r.offset < len(r.data) {
@@ -135,17 +138,10 @@ func (r *Reader) ReadUvarint() uint64 {
 		r.offset++
 		return uint64(rest[0])
 	}
-	// Up to 8 bytes are decoded as one word, with no branch that depends on the length.
-	if len(rest) >= 8 {
-		word := binary.LittleEndian.Uint64(rest)
-		endBits := ^word & 0x8080808080808080
-		lastIndex := bits.TrailingZeros64(endBits) / 8
-		if lastIndex < 8 && rest[lastIndex] != 0 {
-			r.offset += lastIndex + 1
-			word &= endBits ^ (endBits - 1)
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+	if len(rest) >= binary.MaxVarintLen64 {
+		if value, size := DecodeUvarint((*[binary.MaxVarintLen64]byte)(rest)); size > 0 {
+			r.offset += size
+			return value
 		}
 	}
 	value, length := binary.Uvarint(rest)
@@ -155,6 +151,26 @@ func (r *Reader) ReadUvarint() uint64 {
 	}
 	r.offset += length
 	return value
+}
+
+// DecodeUvarint decodes the minimal variable-length integer at the start of data. size is 0 if there is none. It has no
+// branch that depends on a length of up to 8 bytes.
+func DecodeUvarint(data *[binary.MaxVarintLen64]byte) (value uint64, size int) {
+	word := binary.LittleEndian.Uint64(data[:])
+	endBits := ^word & 0x8080808080808080
+	word &= endBits ^ (endBits - 1)
+	value = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	value = value&0x000000000fffffff | value&0x0fffffff00000000>>4
+	switch lastShift := uint(bits.TrailingZeros64(endBits)) & 56; {
+	case endBits != 0 && (word>>lastShift != 0 || lastShift == 0):
+		return value, int(lastShift/8 + 1)
+	case endBits == 0 && data[8]-1 < 0x7f:
+		return value | uint64(data[8])<<56, 9
+	case endBits == 0 && data[8] >= 0x80 && data[9] == 1:
+		return value | uint64(data[8])<<56, 10
+	}
+	return 0, 0
 }
 
 // ReadCount reads a variable-length element count of at most maxCount. It refuses a count for which

@@ -75,7 +75,7 @@ func FuzzReadUvarintAcceptsExactlyTheMinimalEncoding(f *testing.F) {
 			padded := append(bytes.Clone(minimal), 0)
 			padded[len(minimal)-1] |= 0x80
 			for _, encoded := range [][]byte{minimal, padded, minimal[:len(minimal)-1]} {
-				for _, suffix := range [][]byte{nil, make([]byte, 8), bytes.Repeat([]byte{0xff}, 8)} {
+				for _, suffix := range [][]byte{nil, make([]byte, 10), bytes.Repeat([]byte{0xff}, 10), bytes.Repeat([]byte{1}, 10)} {
 					f.Add(slices.Concat(encoded, suffix))
 				}
 			}

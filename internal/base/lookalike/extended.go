@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 // spacingAccents stand for an apostrophe on many keyboards. The table drops them, because they decompose into a space and a mark.
@@ -72,17 +71,6 @@ func findTrimmedSpelling(emptyBuffer []byte, text string) (spelling []byte, isDi
 	}
 	spelling = trimFolded(spelling, 0)
 	return spelling, !bytes.Equal(trimFolded(folded, 0), spelling)
-}
-
-// MayHaveExtendedSpelling reports false only if text has no extended spelling. It reads bytes instead of runes,
-// because each validator calls it for each row.
-func MayHaveExtendedSpelling(text string) bool {
-	for index := range len(text) {
-		if text[index] >= utf8.RuneSelf || text[index] == '`' {
-			return true
-		}
-	}
-	return false
 }
 
 // ListFoldedForms returns the folded forms of text and of its extended spelling, which are equal if it has none.

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -74,11 +75,14 @@ func Fold(text string) string { return string(AppendFolded(nil, text)) }
 // spreadsheet's text marker. A text that is one decimal number also loses its plus sign and insignificant zeros.
 func AppendFolded(buffer []byte, text string) []byte {
 	start := len(buffer)
-	buffer = append(buffer, text...)
-	if !lowerVisibleASCII(buffer[start:]) {
+	buffer = slices.Grow(buffer, len(text))[:start+len(text)]
+	switch isVisible, hasNonNumeric := lowerVisibleASCII(buffer[start:], text); {
+	case !isVisible:
 		return appendReplacedForm(buffer[:start], text)
+	case !hasNonNumeric || text[0] <= '\'' || text[0] == '=' || text[len(text)-1] <= '\'':
+		buffer = trimFolded(buffer, start)
 	}
-	return hashLongForm(trimFolded(buffer, start), start)
+	return hashLongForm(buffer, start)
 }
 
 // appendReplacedForm is AppendFolded for any text. It grows buffer only by the result.
@@ -108,17 +112,6 @@ func hashLongForm(buffer []byte, start int) []byte {
 		return append(append(buffer[:start], HashedFormPrefix...), hash[:]...)
 	}
 	return buffer
-}
-
-// lowerVisibleASCII converts text to lower case in place, and reports false at a space or a byte above ASCII.
-func lowerVisibleASCII(text []byte) bool {
-	for index, character := range text {
-		if character-'!' > '~'-'!' {
-			return false
-		}
-		text[index] = lowerCaseASCII[character]
-	}
-	return true
 }
 
 // lowerCaseASCII avoids a branch that references with letters and digits would mispredict.

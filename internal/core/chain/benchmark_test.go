@@ -22,7 +22,7 @@ func newLargeFixture(accountCount int) *chaintest.Fixture {
 	random, accounts := rand.New(rand.NewPCG(1, 1)), make([]types.Account, accountCount)
 	for index := range accounts {
 		accounts[index] = types.Account{
-			ID: types.AccountID(random.Uint64()), Firm: types.FirmID(index % benchmarkFirmCount), Asset: chaintest.USD, Balance: 1 << 36,
+			ID: types.AccountID(random.Uint64()>>40<<24 | uint64(index)), Firm: types.FirmID(index % benchmarkFirmCount), Asset: chaintest.USD, Balance: 1 << 36,
 		}
 	}
 	parameters := types.NewDefaultParameters()
