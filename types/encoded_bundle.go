@@ -14,7 +14,7 @@ type EncodedBundle struct {
 	Bytes []byte
 
 	id, digest Hash
-	// batchIDs is empty unless Bytes has the prefix and the lengths of a bundle.
+	// batchIDs is empty if decoded is set, or if Bytes lacks the prefix or the lengths of a bundle.
 	batchIDs []Hash
 	// decoded is nil unless the value comes from Bundle.GetEncoded.
 	decoded *Bundle
@@ -26,6 +26,17 @@ func (e *EncodedBundle) GetDigest() Hash { return e.digest }
 // GetEncoded returns the value that HashBundles returns for the bundle's Bytes, without hashing. Its Decode returns b.
 func (b *Bundle) GetEncoded() EncodedBundle {
 	return EncodedBundle{Bytes: b.Bytes, id: b.ID, digest: b.GetDigest(), decoded: b}
+}
+
+// DropDecoded makes e retain only its bytes and hashes.
+func (e *EncodedBundle) DropDecoded() {
+	if e.decoded != nil && !e.decoded.IsLegacy() {
+		e.batchIDs = make([]Hash, len(e.decoded.Batches))
+		for index, batch := range e.decoded.Batches {
+			e.batchIDs[index] = batch.ID
+		}
+	}
+	e.decoded = nil
 }
 
 // HashBundles hashes the batches of all elements of encoded together. The results alias those elements.

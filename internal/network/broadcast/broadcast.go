@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -52,6 +53,7 @@ type Config struct {
 	Overlay *overlay.Overlay
 	ChainID types.Hash
 	NodeKey *crypto.Ed25519PrivateKey
+	Machine limits.Machine
 	// OnPart receives each part of the current height up to the current round, in any order.
 	// It is not called for the node's own Publish. One hash can be delivered more than once.
 	OnPart func(Part)
@@ -109,6 +111,7 @@ func (s *Service) SetView(view *schedule.View) {
 	s.config.Loop.Post(func() {
 		if view.GetHeight() > s.getHeight() {
 			s.view, s.round = view, 0
+			s.pool.maxBytes = limits.PoolUnits * s.config.Machine.GetBufferUnit(view.Parameters.MaxBlockBytes)
 			s.puller.enterHeight(s.getNow())
 			s.enterPosition()
 		}

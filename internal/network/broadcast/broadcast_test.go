@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -202,7 +203,7 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 		node.HandleMessage(parent, (&message{bundles: [][]byte{cluster.newBundles(1, types.MaxBatchBytes)[0].Bytes}}).encode())
 		cluster.scheduler.RunFor(time.Millisecond)
 	}
-	if node.pool.byteCount > maxPoolBytes/2+types.MaxBatchBytes || node.counters.droppedBundles.Load() == 0 {
+	if node.pool.byteCount > limits.PoolUnits*limits.MinBufferUnit/2+types.MaxBatchBytes || node.counters.droppedBundles.Load() == 0 {
 		t.Errorf("one parent filled %d bytes of the pool", node.pool.byteCount)
 	}
 	node.HandleMessage(stranger, (&message{tree: noTree, requestedKeys: slices.Repeat([]Key{node.pool.arrivals[0].Key}, 1000)}).encode())

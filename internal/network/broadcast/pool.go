@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxPoolBytes is shared between the peers that the bundles came from. A parent's share is about twice what a root relays.
-	maxPoolBytes       = 112 << 20
 	entryOverheadBytes = 128
 	// PoolLifetime is how long a bundle that no block takes stays in the pool.
 	PoolLifetime = 10 * time.Second
@@ -31,6 +29,8 @@ type pool struct {
 	// sourceBytes and byteCount count the entries that are not retired.
 	sourceBytes map[transport.PeerID]int
 	byteCount   int
+	// maxBytes is shared between the peers that the bundles came from.
+	maxBytes int
 	// height is that of the last expireEntries.
 	height types.Height
 }
@@ -64,7 +64,7 @@ func newPool() pool {
 // addEntry stores a new bundle in the share of source, or returns nil if that is full.
 func (p *pool) addEntry(bundle Bundle, source transport.PeerID, now time.Duration) *poolEntry {
 	added := &poolEntry{Bundle: bundle, source: source, arrivalTime: now, arrivalHeight: p.height}
-	if !ratelimit.FitsFairShare(added.getCost(), p.sourceBytes[source], p.byteCount, maxPoolBytes) {
+	if !ratelimit.FitsFairShare(added.getCost(), p.sourceBytes[source], p.byteCount, p.maxBytes) {
 		return nil
 	}
 	p.sourceBytes[source] += added.getCost()
@@ -86,6 +86,7 @@ func (p *pool) retireEntries(keys []Key, positionCount int) {
 		if used := p.entries[key]; used != nil {
 			p.releaseShare(used)
 			p.retainEntry(used, positionCount)
+			used.DropDecoded()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -14,8 +15,6 @@ import (
 const (
 	// forwardInterval is the least time between two passes, whose bundles share messages.
 	forwardInterval = 5 * time.Millisecond
-	// A pass ends after maxPassBytes, so that a slow link becomes busy before it is given a backlog.
-	maxPassBytes = 128 << 10
 	// A link is busy once its send queue has been occupied for busyQueueTime.
 	busyQueueTime = forwardInterval / 2
 )
@@ -72,7 +71,7 @@ func (m *Mempool) SubmitBundle(bundle *types.Bundle) error {
 		return nil
 	}
 	queue := m.forwarder.getQueue(getSignerShare(bundle))
-	if !ratelimit.FitsFairShare(len(bundle.Bytes), queue.byteCount, m.forwarder.byteCount, m.config.MaxSubmittedBytes) {
+	if !ratelimit.FitsFairShare(len(bundle.Bytes), queue.byteCount, m.forwarder.byteCount, m.getMaxSubmittedBytes()) {
 		m.statistics.RefusedBundles++
 		return &OverloadedError{Firm: bundle.GetFirm(), QueuedBytes: queue.byteCount, RetryAfter: retryAfter}
 	}
@@ -151,7 +150,8 @@ func (m *Mempool) forwardBundles() {
 		}
 	}
 	var selected [overlay.TreeCount][]broadcast.Bundle
-	queues := m.forwarder.queues
+	// A pass is short, so that a slow link becomes busy before it is given a backlog.
+	queues, maxPassBytes := m.forwarder.queues, m.getBufferUnit()/limits.ForwardPassesPerUnit
 	for passBytes, idleCount := 0, 0; passBytes < maxPassBytes && idleCount < len(queues); queues = append(queues[1:], queues[0]) {
 		idleCount++
 		for endBytes := passBytes + turnBytes; passBytes < endBytes; idleCount = 0 {

@@ -116,7 +116,7 @@ func (m *Mempool) chargeWaste(sender *source, byteCount int) {
 func (m *Mempool) pushItem(sender *source, tree overlay.Tree, bundle broadcast.Bundle) {
 	isQueued := slices.ContainsFunc(m.inbox.items[bundle.Key], func(other *item) bool { return other.lane.source == sender && other.lane.tree == tree })
 	if isQueued || (sender.kind != poolSource &&
-		!ratelimit.FitsFairShare(len(bundle.Bytes)+itemOverheadBytes, m.inbox.firmBytes[sender.firm], m.inbox.byteCount, m.config.MaxReceivedBytes)) {
+		!ratelimit.FitsFairShare(len(bundle.Bytes)+itemOverheadBytes, m.inbox.firmBytes[sender.firm], m.inbox.byteCount, m.getMaxReceivedBytes())) {
 		m.chargeWaste(sender, len(bundle.Bytes))
 		m.statistics.DroppedBundles++
 		return

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -21,11 +22,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const (
-	defaultMaxSubmittedBytes = 96 << 20
-	defaultMaxReceivedBytes  = 48 << 20
-	retryAfter               = 500 * time.Millisecond
-)
+const retryAfter = 500 * time.Millisecond
 
 // ErrOverloaded matches every *OverloadedError.
 var ErrOverloaded = errors.New("mempool is overloaded")
@@ -69,11 +66,10 @@ type Config struct {
 	VerifyBundles func([]*types.Bundle) (invalidIndexes []int)
 	// OnOmission, if set, receives each committed block that omits a bundle which it owed. It must not call the Mempool.
 	OnOmission func(*types.Header)
-	// MaxSubmittedBytes bounds the bundles submitted to this node. The default is 96 MiB.
-	MaxSubmittedBytes int
-	// MaxReceivedBytes bounds the verified bundles of peers, and separately the unverified ones that are outside the
-	// pool of Broadcast. The default is 48 MiB.
-	MaxReceivedBytes int
+	// Machine sizes the jobs and the default limits.
+	Machine limits.Machine
+	// MaxSubmittedBytes and MaxReceivedBytes replace limits.SubmittedUnits and limits.ReceivedUnits.
+	MaxSubmittedBytes, MaxReceivedBytes int
 }
 
 // Mempool is the bundle queue of one node. All methods are thread-safe and take effect before they return.
@@ -97,8 +93,6 @@ type Mempool struct {
 
 // New returns an empty Mempool that listens to config.Broadcast.
 func New(config Config) *Mempool {
-	config.MaxSubmittedBytes = cmp.Or(config.MaxSubmittedBytes, defaultMaxSubmittedBytes)
-	config.MaxReceivedBytes = cmp.Or(config.MaxReceivedBytes, defaultMaxReceivedBytes)
 	m := &Mempool{config: config, view: config.View, proposers: listProposers(config.View, 0), store: newStore(), inbox: newInbox(), audit: newAudit()}
 	config.Broadcast.SetListener(m)
 	return m
@@ -114,6 +108,18 @@ func listProposers(view *schedule.View, round types.Round) (proposers []transpor
 }
 
 func (m *Mempool) getNow() time.Duration { return m.config.Loop.GetMonotonicTime() }
+
+func (m *Mempool) getBufferUnit() int {
+	return m.config.Machine.GetBufferUnit(m.view.Parameters.MaxBlockBytes)
+}
+
+func (m *Mempool) getMaxSubmittedBytes() int {
+	return cmp.Or(m.config.MaxSubmittedBytes, limits.SubmittedUnits*m.getBufferUnit())
+}
+
+func (m *Mempool) getMaxReceivedBytes() int {
+	return cmp.Or(m.config.MaxReceivedBytes, limits.ReceivedUnits*m.getBufferUnit())
+}
 
 // timestamp is a monotonic time with the height that was being decided.
 type timestamp struct {

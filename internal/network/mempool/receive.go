@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	maxVerificationJobs = 2
 	// A job has jobBytesPerWork for each unit of the block budget, so it takes about a thirtieth of a block interval on any machine.
 	jobBytesPerWork = 1
 	// A node that proposes later verifies 1/lookaheadDivisor of a block in advance, because its block can be due at once.
@@ -102,7 +101,7 @@ func (m *Mempool) markOffered(offered *entry) {
 // startVerification verifies the items that this node has a use for. Items accumulate while the jobs run, so the jobs grow,
 // and get cheaper for each signature, with the load.
 func (m *Mempool) startVerification() {
-	for m.inbox.jobCount < maxVerificationJobs && m.inbox.active.getFront() != nil {
+	for m.inbox.jobCount < m.config.Machine.GetJobCount() && m.inbox.active.getFront() != nil {
 		isSelected := m.newLaneFilter()
 		if isSelected == nil {
 			return
@@ -261,7 +260,7 @@ func (m *Mempool) storeItem(received *item, verified *types.Bundle) *entry {
 	stored := m.store.entries[received.Key]
 	if stored == nil && verified != nil {
 		if received.lane.source.kind != offerSource &&
-			!ratelimit.FitsFairShare(len(received.Bytes), m.store.originBytes[received.lane.origin], m.store.receivedBytes, m.config.MaxReceivedBytes) {
+			!ratelimit.FitsFairShare(len(received.Bytes), m.store.originBytes[received.lane.origin], m.store.receivedBytes, m.getMaxReceivedBytes()) {
 			m.statistics.DroppedBundles++
 			return nil
 		}

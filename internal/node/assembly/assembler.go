@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -37,6 +38,7 @@ type Config struct {
 	Broadcast *broadcast.Service
 	Mempool   *mempool.Mempool
 	Evidence  EvidenceSource
+	Machine   limits.Machine
 	// VerifyBundles is signatures.Verifier.VerifyBundles.
 	VerifyBundles func([]*types.Bundle) (invalidIndexes []int)
 	// OnChecking is told when the assembler starts and stops having slices to verify or execute.

@@ -14,8 +14,9 @@ type part struct {
 	data []byte
 	// bundles is broadcast.Part.Bundles, until the slice is decoded.
 	bundles []types.EncodedBundle
-	// slice and err are the result of reading data as a slice. They are final once isPrepared is set.
+	// slice, prepared and err are the result of reading data as a slice. They are final once isPrepared is set.
 	slice                *types.Slice
+	prepared             *chain.PreparedSlice
 	err                  error
 	isQueued, isPrepared bool
 	// isVerified marks this node's own slice, whose signatures its mempool has verified.
@@ -59,7 +60,7 @@ func (a *Assembler) extendRun(work *heightWork, target *run, hash types.Hash) bo
 		return false
 	}
 	if target.err = entry.err; target.err == nil {
-		target.err = target.execution.AddSlice(entry.slice)
+		target.err = target.execution.AddPreparedSlice(entry.prepared)
 	}
 	if target.err == nil {
 		target.slices = append(target.slices, entry.slice)

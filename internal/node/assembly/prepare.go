@@ -3,15 +3,14 @@ package assembly
 import (
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Slices accumulate while the jobs run, so a validator that is behind verifies more signatures at once,
-// and its votes never wait behind a goroutine for each slice.
-const (
-	maxJobCount    = 2
-	targetJobBytes = 512 << 10
-)
+// Slices accumulate while the jobs run, up to targetJobBytes for each, so a validator that is behind verifies more
+// signatures at once, and its votes never wait behind a goroutine for each slice.
+const targetJobBytes = 512 << 10
 
 // queuePart schedules the preparation of entry as a slice, once.
 func (w *heightWork) queuePart(entry *part) {
@@ -21,16 +20,22 @@ func (w *heightWork) queuePart(entry *part) {
 	}
 }
 
-// startJobs prepares the queued parts in the background. A job owns their slice and err until it ends.
+// startJobs prepares the queued parts in the background. A job owns their slice, prepared and err until it ends.
 func (a *Assembler) startJobs(work *heightWork) {
-	for ; a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
+	queuedBytes := 0
+	for _, entry := range work.queue {
+		queuedBytes += len(entry.data)
+	}
+	for maxJobCount := a.config.Machine.GetJobCount(); a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
 		var entries []*part
-		for byteCount := 0; byteCount < targetJobBytes && len(work.queue) > 0; work.queue = work.queue[1:] {
+		jobBytes, byteCount := min(queuedBytes/(maxJobCount-a.jobCount), targetJobBytes), 0
+		for ; len(work.queue) > 0 && (byteCount < jobBytes || len(entries) == 0); work.queue = work.queue[1:] {
 			entries, byteCount = append(entries, work.queue[0]), byteCount+len(work.queue[0].data)
 		}
+		queuedBytes -= byteCount
 		a.setChecking(true)
 		a.config.Loop.RunInBackground(func() {
-			a.decodeSlices(work.view.GetHeight(), entries)
+			a.decodeSlices(work.view, entries)
 			a.verifySlices(entries)
 		}, func() {
 			a.jobCount--
@@ -52,7 +57,7 @@ func (a *Assembler) setChecking(isChecking bool) {
 	}
 }
 
-func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
+func (a *Assembler) decodeSlices(view *schedule.View, entries []*part) {
 	for _, entry := range entries {
 		if entry.slice == nil {
 			entry.slice, entry.err = types.DecodeHashedSlice(entry.data, entry.hash, entry.bundles)
@@ -63,7 +68,8 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 		}
 		if entry.err == nil {
 			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
-			_ = a.config.Store.AppendSlice(height, entry.slice)
+			_ = a.config.Store.AppendSlice(view.GetHeight(), entry.slice)
+			entry.prepared = chain.PrepareSlice(view, entry.slice)
 		}
 	}
 }

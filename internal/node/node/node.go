@@ -205,6 +205,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, Metrics: n.metrics.registry,
 		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
 		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
+		Machine: getMachine(),
 		Hooks: replica.Hooks{
 			OnView: n.updatePeers, OnNewValidators: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
 			OnOmission: n.metrics.observeOmission,

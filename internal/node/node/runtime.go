@@ -2,10 +2,13 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 )
 
 // The heap is mostly pointer-free state, so a collection costs about the same at any size, and Go's default
@@ -24,6 +27,9 @@ var tuneRuntime = sync.OnceFunc(func() {
 		go adjustGCPercent()
 	}
 })
+
+// getMachine follows the process's CPU affinity and quota, and the GOMAXPROCS environment variable.
+func getMachine() limits.Machine { return limits.Machine{CoreCount: runtime.GOMAXPROCS(0)} }
 
 func adjustGCPercent() {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -57,6 +58,8 @@ type Config struct {
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 
+	// Machine is zero in a simulation, which must not depend on its host.
+	Machine          limits.Machine
 	Timing           consensus.Timing
 	SliceInterval    time.Duration
 	SnapshotInterval types.Height

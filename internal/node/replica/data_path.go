@@ -21,11 +21,11 @@ func (r *Replica) buildDataPath() {
 	r.Overlay = overlay.New(overlay.Config{Loop: relayLoop, Network: transport.RemoveQuorumDelay(network), Self: self})
 	r.Broadcast = broadcast.New(broadcast.Config{
 		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
-		GetPeerFirm: r.getPeerFirm,
+		GetPeerFirm: r.getPeerFirm, Machine: r.config.Machine,
 	})
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
-		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self,
+		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self, Machine: r.config.Machine,
 		Ledger: mempoolLedger{r.State, r.config.IgnoresAttestations}, View: r.view, VerifyBundles: r.Signatures.VerifyBundles, OnOmission: r.ReportOmission,
 	})
 }

@@ -176,7 +176,7 @@ func (r *Replica) buildServices() (err error) {
 		evidence = r.config.WrapEvidence(evidence)
 	}
 	r.assembler = assembly.New(assembly.Config{
-		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence,
+		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence, Machine: r.config.Machine,
 		VerifyBundles: r.Signatures.VerifyBundles, OnChecking: r.ReportChecking, OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
 	})
 	r.builder = assembly.NewBuilder(r.config.NewLoop(), r.assembler, r.config.SliceInterval, r.handleBuilt)
