@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -56,6 +57,12 @@ func checkPartHash(t *testing.T, data []byte) types.Hash {
 		}
 	}
 	slice, err := types.DecodeHashedSlice(data, hash, bundles)
+	if err == nil && len(bundles) > 0 {
+		retired := slice.Bundles[0].GetEncoded()
+		if retired.DropDecoded(); !reflect.DeepEqual(chaintest.Must(retired.Decode()), slice.Bundles[0]) {
+			t.Fatalf("the first bundle of %x differs after DropDecoded", data)
+		}
+	}
 	if _, storedErr := types.ReadSlice(codec.NewReader(data), hash); (err == nil) != (storedErr == nil) {
 		t.Fatalf("%x gives the error %v with its hashes, and %v without", data, err, storedErr)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,9 +12,11 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// decodeUnsigned returns the batch of body with signatures of zeros.
+// decodeUnsigned returns the batch of body with copies of its id as signatures.
 func decodeUnsigned(t testing.TB, body types.BatchBody) *types.Batch {
-	batch, err := types.DecodeBatch(append(body.Encode(), make([]byte, len(body.Signers)*len(crypto.Ed25519Signature{}))...))
+	encoded := body.Encode()
+	id := crypto.HashBytes(encoded)
+	batch, err := types.DecodeBatch(append(encoded, bytes.Repeat(id[:], 2*len(body.Signers))...))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -40,7 +40,7 @@ func TestInterleavedExecutionsAgreeWithAMap(t *testing.T) {
 				}
 				_, isOwn := execution.used[*key]
 				execution.overlay.lockTable(1)
-				isFree := execution.overlay.useKey(key, step)
+				isFree := (step%4 > 0 && execution.overlay.addUnrelatedKey(key, step)) || execution.overlay.useKey(key, step)
 				execution.overlay.unlockTable()
 				if isFree == (isOwn || isCommitted) {
 					t.Fatalf("seed %d, height %d: key is free: %t, used by the execution: %t, committed: %t", seed, height, isFree, isOwn, isCommitted)
