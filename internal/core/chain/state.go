@@ -218,9 +218,22 @@ func (s *State) FindBatch(id types.Hash) (types.Position, bool) {
 
 // FindReference returns the position of the outcome that answers query, if it is in the window.
 func (s *State) FindReference(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.ledger.FindReference(firm, query)
+	position := s.FindReferences(firm, []types.ReferenceQuery{query})[0]
+	return position, position.Height != 0
+}
+
+// FindReferences is FindReference for each of queries, and several times faster. A position has height 0 if there is none.
+func (s *State) FindReferences(firm types.FirmID, queries []types.ReferenceQuery) []types.Position {
+	// A commit waits for at most maxLockedCount lookups.
+	const maxLockedCount = 1024
+	positions := make([]types.Position, len(queries))
+	for first := 0; first < len(queries); first += maxLockedCount {
+		end := min(first+maxLockedCount, len(queries))
+		s.mutex.RLock()
+		s.ledger.FindReferences(positions[first:end], firm, queries[first:end])
+		s.mutex.RUnlock()
+	}
+	return positions
 }
 
 // IsRowInWindow reports whether the window has a use that makes the row of batch a duplicate in the next block.

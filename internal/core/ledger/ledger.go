@@ -138,14 +138,6 @@ func (l *Ledger) FindBatch(id types.Hash) (types.Position, bool) {
 	return l.window.findKey(new(getBatchKey(&id)))
 }
 
-// FindReference returns the position of the outcome that answers query, if it is in the window.
-func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
-	if types.ValidateReference(query.Reference) != nil {
-		return types.Position{}, false
-	}
-	return l.window.findRow(l.directory.Protocol, firm, query)
-}
-
 // Update is the effect of one block, computed but not yet applied.
 type Update struct {
 	Results *Results

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -124,10 +123,8 @@ func (p *Preparation) addKey(key *windowKey, firm types.FirmID, transfer *types.
 	} else {
 		key.completeRowKey(firm, query)
 	}
-	if lookalike.MayHaveExtendedSpelling(query.Reference) {
-		if extendedKey := findExtendedKey(p.protocol, firm, query); extendedKey != nil {
-			rows.extendedKeys = append(append(rows.extendedKeys, make([]windowKey, len(rows.keys)-len(rows.extendedKeys))...), *extendedKey)
-		}
+	if extendedKey := findExtendedKey(p.protocol, firm, query); extendedKey != nil {
+		rows.extendedKeys = append(append(rows.extendedKeys, make([]windowKey, len(rows.keys)-len(rows.extendedKeys))...), *extendedKey)
 	}
 	rows.keys = append(rows.keys, *key)
 }

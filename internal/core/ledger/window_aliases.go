@@ -13,7 +13,7 @@ import (
 
 // findExtendedKey returns the key of query under its extended spelling, or nil if it has none in protocol.
 func findExtendedKey(protocol types.ProtocolVersion, firm types.FirmID, query types.ReferenceQuery) *windowKey {
-	if protocol < types.Protocol3 {
+	if protocol < types.Protocol3 || !lookalike.MayHaveExtendedSpelling(query.Reference) {
 		return nil
 	}
 	var buffer [lookalike.MaxFoldedLength]byte

@@ -29,7 +29,7 @@ func (w *referenceWindow) hasProtocol1Keys() bool {
 }
 
 // GetLastOutdatedHeight returns the highest height with entries in the window whose protocol is Protocol1, or
-// earlier than that of the next block, or 0. Up to that height, FindReference and execution miss lookalikes.
+// earlier than that of the next block, or 0. Up to that height, FindReferences and execution miss lookalikes.
 func (l *Ledger) GetLastOutdatedHeight() types.Height {
 	heights, protocol := l.window.heights, min(max(l.directory.Protocol, types.Protocol2), types.Protocol3)
 	count := sort.Search(len(heights), func(index int) bool { return heights[index].getProtocol() >= protocol })

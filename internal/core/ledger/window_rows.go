@@ -86,37 +86,6 @@ func (k *windowKey) getRelation(other *windowKey) rowRelation {
 	}
 }
 
-// findRow returns the position of the committed outcome that answers query.
-func (w *referenceWindow) findRow(protocol types.ProtocolVersion, firm types.FirmID, query types.ReferenceQuery) (position types.Position, isFound bool) {
-	if w.hasProtocol1Keys() {
-		if position, isFound = w.findKey(new(getReferenceKey(firm, query.Reference))); isFound {
-			return position, true
-		}
-	}
-	keys, closestRelation := []*windowKey{new(getRowKey(types.Protocol2, firm, query))}, identicalReference
-	if query.Terms != 0 {
-		closestRelation = lookalikeWithSameTerms
-		if extendedKey := findExtendedKey(protocol, firm, query); extendedKey != nil {
-			keys = append(keys, extendedKey)
-		}
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, key := range keys {
-		for sequence := range w.table.findSequences(key, w.sequences[0]) {
-			stored, storedPosition := w.getEntry(sequence)
-			if stored == nil {
-				continue
-			}
-			// Like the index, it selects the lowest position of the closest relation, so that all nodes name the same one.
-			if relation := key.getRelation(stored); relation > closestRelation || (relation == closestRelation && (!isFound || storedPosition.Compare(position) < 0)) {
-				position, isFound, closestRelation = storedPosition, true, relation
-			}
-		}
-	}
-	return position, isFound
-}
-
 // hasDuplicateRow reports whether this block or the window has a row of which that of key, in Protocol2, is a duplicate.
 // The table must be locked.
 func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {

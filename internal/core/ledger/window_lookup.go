@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// lookupRunLength is the number of queries whose hashes and cache misses are taken together. An execution waits for at most one run.
+const lookupRunLength = 64
+
+// FindReferences sets each of positions, which are zero, to that of the outcome that answers its query, if it is in the window.
+func (l *Ledger) FindReferences(positions []types.Position, firm types.FirmID, queries []types.ReferenceQuery) {
+	for len(queries) > 0 {
+		count := min(len(queries), lookupRunLength)
+		l.window.findRows(takePrefix(&positions, count), l.directory.Protocol, firm, takePrefix(&queries, count))
+	}
+}
+
+func (w *referenceWindow) findRows(positions []types.Position, protocol types.ProtocolVersion, firm types.FirmID, queries []types.ReferenceQuery) {
+	var preimages [2 * lookupRunLength]types.Hash
+	var digests [lookupRunLength]types.Hash
+	var extendedKeys [lookupRunLength]*windowKey
+	var tableHashes [lookupRunLength]uint64
+	var isPending [lookupRunLength]bool
+	hasProtocol1Keys := w.hasProtocol1Keys()
+	for index, query := range queries {
+		if isPending[index] = types.ValidateReference(query.Reference) == nil; !isPending[index] {
+			continue
+		}
+		if hasProtocol1Keys {
+			positions[index], _ = w.findKey(new(getReferenceKey(firm, query.Reference)))
+			isPending[index] = positions[index].Height == 0
+		}
+		if putFoldedPreimage(&preimages[2*index], &preimages[2*index+1], firm, query.Reference); query.Terms != 0 {
+			extendedKeys[index] = findExtendedKey(protocol, firm, query)
+		}
+	}
+	crypto.HashPairs(digests[:], preimages[:2*len(queries)])
+	for index, query := range queries {
+		key := getHashKey(&digests[index])
+		key.completeRowKey(firm, query)
+		tableHashes[index] = key.getTableHash()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.table.prefetchBuckets(tableHashes[:len(queries)], w.sequences[0])
+	for index, query := range queries {
+		if isPending[index] {
+			positions[index] = w.findRow(query.Terms != 0, getHashKey(&digests[index]), extendedKeys[index])
+		}
+	}
+}
+
+// findRow returns the position of the committed outcome that answers the query with keys, of which some may be nil, or zero.
+// The table must be locked.
+func (w *referenceWindow) findRow(hasTerms bool, keys ...*windowKey) (position types.Position) {
+	closestRelation := identicalReference
+	if hasTerms {
+		closestRelation = lookalikeWithSameTerms
+	}
+	for _, key := range keys {
+		if key == nil {
+			continue
+		}
+		for sequence := range w.table.findSequences(key, w.sequences[0]) {
+			stored, storedPosition := w.getEntry(sequence)
+			if stored == nil {
+				continue
+			}
+			// Like the index, it selects the lowest position of the closest relation, so that all nodes name the same one.
+			if relation := key.getRelation(stored); relation > closestRelation || (relation == closestRelation && (position.Height == 0 || storedPosition.Compare(position) < 0)) {
+				position, closestRelation = storedPosition, relation
+			}
+		}
+	}
+	return position
+}
