@@ -48,7 +48,7 @@ func HashBundles(encoded [][]byte) []EncodedBundle {
 		batchCounts[index], suffixes[index] = batches.addBundle(data)
 	}
 	ids := make([]Hash, len(batches.bodies))
-	hashMessages(ids, batches.bodies)
+	crypto.HashMessages(ids, batches.bodies)
 	var content []byte
 	for index, data := range encoded {
 		bundle, count := &bundles[index], batchCounts[index]
@@ -114,10 +114,4 @@ func hashOpaqueBundle(data []byte) Hash { return crypto.HashTagged("zuvaro/opaqu
 func hashWithSuffix(id Hash, suffix []byte) Hash {
 	var buffer [256]byte
 	return crypto.HashBytes(append(append(buffer[:0], id[:]...), suffix...))
-}
-
-func hashMessages(digests []Hash, messages [][]byte) {
-	for index, message := range messages {
-		digests[index] = crypto.HashBytes(message)
-	}
 }

@@ -3,6 +3,8 @@ package types
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 )
 
 // maxQueuedPreimages fills the lanes of the hash function several times, and keeps the preimages in the first-level cache.
@@ -28,7 +30,7 @@ func (h *OutcomeHasher) queuePreimage(extended []byte) {
 func (h *OutcomeHasher) hashQueue() {
 	first := len(h.hashes)
 	h.hashes = slices.Grow(h.hashes, len(h.preimages))[:first+len(h.preimages)]
-	hashMessages(h.hashes[first:], h.preimages)
+	crypto.HashMessages(h.hashes[first:], h.preimages)
 	h.buffer, h.preimages = h.buffer[:0], h.preimages[:0]
 }
 
