@@ -18,6 +18,8 @@ type entryState struct {
 	gate                *admission.Gate
 	isBundlingScheduled bool
 	nextBundleTime      time.Duration
+	// refusedBatches are the queued batches that the gate refused at the latest commit.
+	refusedBatches []*types.Batch
 }
 
 func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {

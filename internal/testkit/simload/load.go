@@ -123,7 +123,7 @@ func (c *Cluster) handleCommit(observer *Node, result *chain.Result, certificate
 	} else if c.blockHashes[height-1] != hash {
 		c.err = fmt.Errorf("validator %d committed another block at height %d", observer.Endpoint.Label, height)
 	}
-	observer.gate.HandleCommit(c.GetTime(), admission.Commit{Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters})
+	_, observer.refusedBatches = observer.gate.HandleCommit(c.GetTime(), admission.Commit{Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters})
 	c.scheduleBundling(observer)
 	// The API asks for a confirm certificate that is still missing when a later height commits.
 	for _, waiting := range observer.pending {
