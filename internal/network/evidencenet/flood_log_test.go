@@ -75,6 +75,28 @@ func TestEquivocationAmongInvalidVotesCommitsUpToTheCheckBudget(t *testing.T) {
 	}
 }
 
+func TestEquivocationBeyondTheCheckBudgetCommitsAtTheRefillRate(t *testing.T) {
+	const invalidCount, burstCheckCount, checksPerSecond = 40_000, 8192, 256
+	cluster := newTestCluster(t, 7, defaults, 5, 6)
+	prevote := cluster.getStatement(types.Prevote, 3, 100)
+	pair := []types.SignedStatement{cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6)}
+	cluster.observe(1, 6, slices.Insert(cluster.forgeConflictingVotes(invalidCount, 6, 100), invalidCount/2, pair...)...)
+	cluster.scheduler.RunFor((invalidCount - burstCheckCount) * time.Second / checksPerSecond)
+	cluster.expectCommit(newOffense(6, 3, types.Equivocation))
+}
+
+// A faulty relay can withhold the pair, so only its copy may be lost in its flood.
+func TestFloodOfAFaultyRelayHidesNoEquivocationFromAnotherSender(t *testing.T) {
+	for _, sender := range []int{4, 6} {
+		cluster := newTestCluster(t, 7, defaults, 5, 6)
+		prevote := cluster.getStatement(types.Prevote, 3, 100)
+		pair := []types.SignedStatement{cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6)}
+		cluster.observe(1, 5, slices.Insert(cluster.forgeConflictingVotes(6000, 6, 100), 3000, pair...)...)
+		cluster.observe(1, sender, pair...)
+		cluster.expectCommit(newOffense(6, 3, types.Equivocation))
+	}
+}
+
 func TestEquivocationBeyondTheCheckBudgetCommitsOnceItIsSubmitted(t *testing.T) {
 	for _, flood := range []struct{ sender, count int }{{6, 40_000}, {5, 6000}} {
 		cluster := newTestCluster(t, 7, defaults, 5, 6)
