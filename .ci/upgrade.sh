@@ -104,6 +104,7 @@ echo "== 1. Build both releases, and the program in the SDK guide of 0.4.0 again
 mkdir -p "$old_source/cmd/equivocate" "$work/program"
 git archive "$RELEASE_COMMIT" | tar -x -C "$old_source"
 cp internal/testkit/processtest/testdata/upgrade/equivocate.go "$old_source/cmd/equivocate/"
+cp internal/testkit/processtest/testdata/upgrade/rerun-actions.sh "$work/"
 go -C "$old_source" build -trimpath -o "$work/old/" ./cmd/zuvaro ./cmd/equivocate
 go build -o "$work/new/" ./cmd/zuvaro
 get_guide_example() { awk -v number="$1" '/^```/ { is_inside = $0 == "```go" && ++count == number; next } is_inside' "$old_source/docs/sdk.md"; }
@@ -130,6 +131,8 @@ printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 
 "$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 120 \
   --set consensus.snapshot_interval=10 --set index.statements=true --set archive.location=archive --set archive.segment_heights=10 \
   --set archive.snapshot_interval_heights=20 --set 'completed_upgrades=["protocol-4"]' >/dev/null
+bash rerun-actions.sh "$old" "$new" & # It has a devnet of its own.
+actions_pid=$!
 { cat "$old_source/examples/payments/payments.csv" && echo 101,201,7.00,USD,000123,; } >payments.csv
 run_online "$old" transfer submit payments.csv --out first.csv --receipts old-receipts
 old/equivocate "$devnet" v006 >votes.json
@@ -219,6 +222,7 @@ sed 's/000123/123/' payments.csv >saved.csv
 expect_output '"123" is a lookalike of "000123"' run_online "$new" transfer submit saved.csv
 expect_output "$balance" run_online "$new" account get 101 --json
 wait "$load_pid"
+wait "$actions_pid" || fail_check "an action of protocol 2 does not read as a repeat in protocol 4"
 load_files=(load-*.csv)
 awk 'NR == 1 || FNR > 1' "${load_files[@]}" >all-load.csv
 run_online "$new" transfer submit all-load.csv --receipts new-receipts
