@@ -266,6 +266,14 @@ func readEvidence(history commitReader, height types.Height) ([]types.Evidence, 
 	return committed.Block.Evidence, nil
 }
 
+// scanEvidence is readEvidence for consecutive heights, which reads no archived block without evidence.
+func scanEvidence(history store.FullHistory, height types.Height) ([]types.Evidence, error) {
+	if header, err := history.ReadHeader(height); err != nil || header.Payload.EvidenceRoot.IsZero() {
+		return nil, err
+	}
+	return readEvidence(history, height)
+}
+
 // removeExpired bounds the log against an offender that uses its whole quota. Once the expired entries are
 // many and the majority, it keeps only those of their blocks that hold a fork or first name a key, and the offenses of the others.
 func (l *committedLog) removeExpired(firstUnexpiredHeight types.Height) {

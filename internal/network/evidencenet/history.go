@@ -61,7 +61,7 @@ func (s *Service) scanBlocks() {
 	s.config.Loop.RunInBackground(func() {
 		for height := heights.First; height <= heights.Last && len(lists) < recoveryHeightCount && err == nil; height++ {
 			var list []types.Evidence
-			if list, err = readEvidence(s.config.Store.GetFullHistory(), height); err == nil {
+			if list, err = scanEvidence(s.config.Store.GetFullHistory(), height); err == nil {
 				s.verifySignatures(s.findChainValidators, list...) // This spares the loop the pairings.
 				lists = append(lists, list)
 			}

@@ -44,6 +44,10 @@ func (c *Config) validateStorage() error {
 		return &KeyError{"archive.segment_heights", fmt.Sprintf("%d is outside 1 to %d", settings.SegmentHeights, archive.MaxSegmentHeights), useDefault}
 	case settings.SnapshotIntervalHeights < 1:
 		return &KeyError{"archive.snapshot_interval_heights", "the interval is 0", useDefault}
+	case settings.RetainHeights < archive.AutomaticRetention:
+		return &KeyError{"archive.retain_heights", fmt.Sprintf("%d is below %d", settings.RetainHeights, archive.AutomaticRetention), useDefault}
+	case settings.Writer != "" && settings.Location == "":
+		return &KeyError{"archive.writer", "there is no archive to write", "set archive.location, or remove this key"}
 	case settings.RetainHeights > 0 && settings.Location == "":
 		return &KeyError{"archive.retain_heights", "a node deletes only what it has archived", "set archive.location, or set this key to 0"}
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// maxArchiveScrubBytes in each pass is at most 64 GiB a day: a little more than the archive of 15,000 transfers a second grows by.
+const maxArchiveScrubBytes = 16 << 30
+
 // openArchive attaches the configured archive, if any, to the store. It makes no request, so an outage
 // of the archive never delays the node. Reads of the archive end with ctx.
 func (n *node) openArchive(ctx context.Context) error {
@@ -22,12 +25,16 @@ func (n *node) openArchive(ctx context.Context) error {
 	n.archiveSource = archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
 		Source: n.archiveSource, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: n.home.Directory,
-		Settings: settings.Archive, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
+		Settings: settings.Archive, NodeName: settings.Name, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,
 		FetchBlock: n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit,
-		Scrub: archive.ScrubSchedule{BytesPerSecond: settings.Storage.ScrubBytesPerSecond, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval},
+		Scrub: archive.ScrubSchedule{
+			BytesPerSecond: settings.Storage.ScrubBytesPerSecond, MaxPassBytes: maxArchiveScrubBytes, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval,
+		},
 	})
+	n.logger.Info("using an archive", "location", settings.Archive.Location,
+		"is_writer", settings.Archive.IsWrittenBy(settings.Name), "retain_heights", settings.Archive.GetRetainHeights())
 	n.replica.Store.SetArchive(n.archiver.NewReader(ctx))
 	return nil
 }

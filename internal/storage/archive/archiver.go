@@ -36,6 +36,8 @@ var errConfirmNotArchived = fmt.Errorf("%w: it lacks a confirm certificate that 
 type ArchiverConfig struct {
 	Source
 	Settings Settings
+	// NodeName is compared with Settings.Writer.
+	NodeName string
 	// FileSystem and DataDirectory are the node's own.
 	FileSystem    vfs.FS
 	DataDirectory string
@@ -58,16 +60,22 @@ type ArchiverConfig struct {
 	Logger          *slog.Logger
 }
 
-// Archiver writes a node's history to the archive, repairs that, and prunes the store. Each archive has one archiver.
+// Archiver prunes a store against an archive, which the nodes of a firm share. That of the writer also adds to the archive,
+// scrubs it and repairs it; the others never write to it.
 // On disk it keeps only the location: every step can be repeated, and the manifest records only
 // objects that were read back and verified.
 type Archiver struct {
 	ArchiverConfig
 	chainID  types.Hash
+	isWriter bool
 	manifest *Manifest
 	// manifestChecksum is that of the manifest that was last read or written, or zero if there was none.
 	manifestChecksum types.Hash
 	isManifestStale  bool
+	// manifestPollTime is when a node that only reads has last looked for a newer manifest.
+	manifestPollTime time.Time
+	// nextPollHeight is the tip from which it looks again for an overdue segment.
+	nextPollHeight types.Height
 	// isBranchChecked says that the manifest's last height is on the node's branch.
 	isBranchChecked    bool
 	throttle           throttle
@@ -91,12 +99,13 @@ type Archiver struct {
 	isArchivedHeightKnown atomic.Bool
 	archivedHeight        atomic.Uint64
 	failureCount          atomic.Uint64
+	prunableHeight        atomic.Uint64
 }
 
 // NewArchiver returns an archiver. It makes no request.
 func NewArchiver(config ArchiverConfig) *Archiver {
 	a := &Archiver{
-		ArchiverConfig: config, chainID: config.Genesis.GetChainID(),
+		ArchiverConfig: config, chainID: config.Genesis.GetChainID(), isWriter: config.Settings.IsWrittenBy(config.NodeName),
 		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{},
 	}
 	a.archiver = a
@@ -168,16 +177,11 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 // settings allow. It must not run concurrently with itself.
 func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	defer a.saveProblems()
-	if a.manifest == nil || a.isManifestStale {
-		if err := a.loadManifest(ctx); err != nil {
-			return err
-		}
-		if err := a.recordLocation(); err != nil {
-			a.isManifestStale = true
-			return err
-		}
+	if err := a.refreshManifest(ctx); err != nil {
+		return err
 	}
 	listErr := a.listSegmentsIfUnchecked(ctx)
+	a.updatePrunableHeight()
 	if err := a.checkBranch(ctx); err != nil || !a.isBranchChecked {
 		return errors.Join(listErr, err)
 	}
@@ -196,8 +200,12 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	}
 	// A step that has failed waits for the next call, and holds up no other.
 	steps := []func(context.Context) (bool, error){archiveSnapshot, a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
+	if !a.isWriter {
+		steps = []func(context.Context) (bool, error){a.repairNextSegment, a.pruneNextSegment}
+	}
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
+		a.updatePrunableHeight()
 		steps = slices.DeleteFunc(steps, func(runStep func(context.Context) (bool, error)) bool {
 			if a.isManifestStale {
 				return true
@@ -212,12 +220,29 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
+// refreshManifest loads the manifest unless the node knows the current one.
+func (a *Archiver) refreshManifest(ctx context.Context) error {
+	if a.manifest != nil && !a.isManifestStale {
+		return a.pollManifest(ctx)
+	}
+	loadManifest := a.loadManifest
+	if !a.isWriter {
+		loadManifest = a.loadManifestReadOnly
+	}
+	if err := loadManifest(ctx); err != nil {
+		return err
+	}
+	err := a.recordLocation()
+	a.isManifestStale = err != nil
+	return err
+}
+
 // loadManifest reads the manifest. If that is lost or outdated, it makes one from the names of the objects. The manifest of
 // another chain or version is an error for the operator.
 func (a *Archiver) loadManifest(ctx context.Context) error {
 	a.isBranchChecked = false
 	manifest, err := a.readOwnManifest(ctx, a.chainID)
-	isRebuilt := false
+	isRebuilt, mode := false, WriteMode(!errors.Is(err, errMissingObject))
 	if errors.Is(err, errDamagedManifest) {
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
@@ -252,7 +277,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
 	if manifest.computeChecksum() != a.manifestChecksum {
-		return a.saveManifest(ctx, *manifest)
+		return a.writeManifest(ctx, mode, *manifest)
 	}
 	a.setManifest(manifest)
 	return nil
@@ -308,10 +333,14 @@ func (a *Archiver) checkBackfillProgress() error {
 }
 
 func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
+	return a.writeManifest(ctx, ReplaceObject, manifest)
+}
+
+func (a *Archiver) writeManifest(ctx context.Context, mode WriteMode, manifest Manifest) error {
 	if err := a.checkManifestUnchanged(ctx); err != nil {
 		return err
 	}
-	err := writeManifest(ctx, a.Bucket, manifest)
+	err := writeManifest(ctx, a.Bucket, mode, manifest)
 	// A write that reports an error may have taken effect.
 	if a.isManifestStale = err != nil; err == nil {
 		a.setManifest(&manifest)
@@ -322,12 +351,12 @@ func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
 func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash types.Hash, err error) {
 	err = ensureObject(genesisName, func() error {
 		return a.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, a.Bucket, a.chainID) })
-	}, func() error {
+	}, func(mode WriteMode) error {
 		data, err := json.MarshalIndent(a.Genesis, "", "  ")
 		if err != nil {
 			return err
 		}
-		return writeSmallObject(ctx, a.getGuardedBucket(), genesisName, append(data, '\n'))
+		return writeSmallObject(ctx, a.getGuardedBucket(), genesisName, mode, append(data, '\n'))
 	})
 	if err != nil {
 		return types.Hash{}, err
@@ -337,7 +366,7 @@ func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash
 			accountsObjectHash, err = copyAccountsFile(ctx, a.Bucket, a.Genesis, types.Hash{}, io.Discard)
 			return err
 		})
-	}, func() error { return a.copyFile(ctx, accountsName, a.openVerifiedAccountsFile) })
+	}, func(mode WriteMode) error { return a.copyFile(ctx, accountsName, mode, a.openVerifiedAccountsFile) })
 	return accountsObjectHash, err
 }
 
@@ -352,13 +381,13 @@ func (a *Archiver) openVerifiedAccountsFile() (*vfs.Reader, error) {
 	return file, nil
 }
 
-func (a *Archiver) copyFile(ctx context.Context, name string, openFile func() (*vfs.Reader, error)) error {
+func (a *Archiver) copyFile(ctx context.Context, name string, mode WriteMode, openFile func() (*vfs.Reader, error)) error {
 	file, err := openFile()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return writeCompressedObject(ctx, a.getGuardedBucket(), name, file)
+	return writeCompressedObject(ctx, a.getGuardedBucket(), name, mode, file)
 }
 
 // archiveSnapshot copies the store's newest snapshot, if the last archived one is an interval older or is unreadable.
@@ -385,8 +414,8 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 			_, info.ObjectHash, err = readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
 			return err
 		})
-	}, func() error {
-		return a.copyFile(ctx, name, func() (*vfs.Reader, error) { return a.Store.OpenSnapshot(info.Height) })
+	}, func(mode WriteMode) error {
+		return a.copyFile(ctx, name, mode, func() (*vfs.Reader, error) { return a.Store.OpenSnapshot(info.Height) })
 	})
 	if err != nil {
 		return err
@@ -401,7 +430,7 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 }
 
 // archiveNextSegment waits for the height after the segment, which carries the last confirm certificate,
-// and for backfill.
+// and for backfill. It takes a segment that would be pruned at once from peers, so that the log need not hold it.
 func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err error) {
 	manifest := *a.manifest
 	heights := manifest.getSegmentRange(manifest.LastHeight + 1)
@@ -410,7 +439,10 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 		return false, nil
 	}
 	if presentHeights.GetLastRange() != heights {
-		return false, a.checkBackfillProgress()
+		expiredHeight, err := a.getExpiredHeight()
+		if err != nil || a.FetchBlock == nil || heights.Last > expiredHeight || !a.getOwnBranch().isKnown(heights.Last) {
+			return false, errors.Join(err, a.checkBackfillProgress())
+		}
 	}
 	if err := a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight()); err != nil {
 		return false, err
@@ -427,7 +459,7 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 }
 
 // ensureSegment returns nil only after it has read the segment and its epoch proofs from the archive, authenticated every
-// height and compared it with the log. It writes the objects that are missing or invalid. isOnlyCopy says that the segment is
+// height and compared it with the log. The writer writes the objects that are missing or invalid. isOnlyCopy says that the segment is
 // pruned or about to be, so that the store must remember its branch.
 func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnlyCopy bool) error {
 	length := a.Genesis.Parameters.EpochLength
@@ -435,20 +467,20 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 	if length.GetCutoffHeight(a.LightClient.GetLastEpoch()) <= heights.Last {
 		return fmt.Errorf("the epoch proofs up to height %d are not known yet", heights.Last)
 	}
-	err := ensureObject(getSegmentName(heights), func() error {
+	err := a.ensureObject(getSegmentName(heights), func() error {
 		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
 		if errors.Is(err, errMissingObject) && heights.Last <= a.manifest.LastHeight && !a.problems.listHeights().Contains(heights.First) {
 			a.tryMarkUnlistedSegments(ctx, a.manifest) // The same cause may have removed others.
 		}
 		a.reportProblem(heights, err)
 		return err
-	}, func() error {
+	}, func(mode WriteMode) error {
 		if heights.Last > a.manifest.LastHeight { // A rebuilt manifest lists every segment that exists, so its proofs precede it.
 			if err := a.ensureEpochProofs(ctx, heights); err != nil {
 				return err
 			}
 		}
-		return a.writeSegmentObject(ctx, heights)
+		return a.writeSegmentObject(ctx, heights, mode)
 	})
 	if err != nil {
 		return err
@@ -463,7 +495,7 @@ func (a *Archiver) ensureEpochProofs(ctx context.Context, heights store.Range) e
 		if height := proof.Header.Context.Height; heights.Contains(height) {
 			epoch := length.GetEpoch(height)
 			name := getEpochProofName(epoch)
-			err := ensureObject(name,
+			err := a.ensureObject(name,
 				func() error {
 					err := a.checkObject(ctx, name, func() error { return addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch) })
 					if errors.Is(err, ErrInvalid) && height <= a.manifest.LastHeight {
@@ -471,8 +503,8 @@ func (a *Archiver) ensureEpochProofs(ctx context.Context, heights store.Range) e
 					}
 					return err
 				},
-				func() error {
-					return writeSmallObject(ctx, a.getGuardedBucket(), name, proof.AppendTo([]byte{formatVersion}))
+				func(mode WriteMode) error {
+					return writeSmallObject(ctx, a.getGuardedBucket(), name, mode, proof.AppendTo([]byte{formatVersion}))
 				})
 			if err != nil {
 				return err
@@ -488,7 +520,8 @@ func (a *Archiver) checkSegment(ctx context.Context, heights store.Range, isOnly
 		if err := branch.addCommit(&committed.Commit); err != nil {
 			return newSegmentError(heights, committed.GetHeight(), err)
 		}
-		if committed.Confirm == nil && committed.GetHeight() > a.Store.GetPrunedHeight() {
+		// Each node has its own certificates, and the next height's commit proves as much, so only the writer adds one.
+		if a.isWriter && committed.Confirm == nil && committed.GetHeight() > a.Store.GetPrunedHeight() {
 			confirm, err := a.Store.ReadConfirm(committed.GetHeight())
 			if err != nil {
 				return err
@@ -521,7 +554,7 @@ func (a *Archiver) reportProblem(heights store.Range, err error) {
 	}
 }
 
-func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range) (err error) {
+func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, mode WriteMode) (err error) {
 	if err := a.collectConfirms(ctx, heights); err != nil {
 		return err
 	}
@@ -531,8 +564,8 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range) 
 	} else if !errors.Is(err, ErrInvalid) && !isReadError(err) {
 		return err
 	}
-	source.isReplacement = !errors.Is(err, errMissingObject)
-	return a.getGuardedBucket().WriteObject(ctx, getSegmentName(heights), func(writer io.Writer) error {
+	source.isReplacement = mode == ReplaceObject
+	return a.getGuardedBucket().WriteObject(ctx, getSegmentName(heights), mode, func(writer io.Writer) error {
 		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
 			if err := a.throttle.pauseIfDue(ctx); err != nil {
 				return nil, err
@@ -545,13 +578,13 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range) 
 // collectConfirms tries to complete the confirm certificates of heights. Receipts need them, and they
 // cannot be collected once the validators have pruned the blocks.
 func (a *Archiver) collectConfirms(ctx context.Context, heights store.Range) error {
-	deadline := time.Now().Add(confirmTimeout)
+	deadline, stored := time.Now().Add(confirmTimeout), a.Store.GetRanges()
 	for height := heights.First; a.RequestConfirm != nil && height <= heights.Last; {
 		confirm, err := a.Store.ReadConfirm(height)
 		switch {
 		case err != nil:
 			return err
-		case confirm != nil || height <= a.Store.GetPrunedHeight():
+		case confirm != nil || !stored.Contains(height):
 			height++
 		case time.Now().After(deadline):
 			a.Logger.Warn("archiving a height without its confirm certificate; the archive can prove its commit but give no receipt", "height", height)
@@ -564,48 +597,6 @@ func (a *Archiver) collectConfirms(ctx context.Context, heights store.Range) err
 		}
 	}
 	return nil
-}
-
-// getPrunableHeight returns the last height that is archived and that neither the retention, evidence,
-// the duplicate check nor a restart needs on the local disk.
-func (a *Archiver) getPrunableHeight() (types.Height, error) {
-	snapshotHeights, err := a.Store.ListSnapshots()
-	if err != nil || a.Settings.RetainHeights == 0 || len(snapshotHeights) == 0 {
-		return 0, err
-	}
-	firstNeeded := min(getFirstNeededHeight(a.State, a.Settings.RetainHeights), snapshotHeights[0])
-	return min(a.manifest.LastHeight, max(firstNeeded, 1)-1), nil
-}
-
-// getFirstNeededHeight returns the first height that a node with state keeps on its own disk.
-func getFirstNeededHeight(state *chain.State, retainHeights uint64) types.Height {
-	view := state.GetView()
-	keptCount := types.Height(max(retainHeights, view.Parameters.ReferenceWindow))
-	return max(1, min(view.GetHeight()-min(view.GetHeight(), keptCount), state.GetEvidenceRegistry().GetFirstUnexpiredHeight()))
-}
-
-// pruneNextSegment verifies a segment again immediately before it gives up the local copy, because the
-// object may have been lost or damaged since it was written.
-func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err error) {
-	heights := a.manifest.getSegmentRange(a.Store.GetPrunedHeight() + 1)
-	if prunableHeight, err := a.getPrunableHeight(); err != nil || heights.Last > prunableHeight {
-		return false, err
-	}
-	// The segment of another archive is no damage of the node's own.
-	if err := a.checkManifestUnchanged(ctx); err != nil {
-		return false, err
-	}
-	if err := a.ensureSegment(ctx, heights, true); err != nil {
-		return false, err
-	}
-	if err := a.checkManifestUnchanged(ctx); err != nil {
-		return false, err
-	}
-	if err := a.Store.Prune(heights.Last); err != nil {
-		return false, err
-	}
-	a.Logger.Info("pruned the block log", "last_height", heights.Last)
-	return true, nil
 }
 
 // getLastSnapshotHeight returns 0 if the manifest lists no snapshot.

@@ -40,7 +40,7 @@ func TestPruningKeepsWhatIsStillNeeded(t *testing.T) {
 		"no snapshot":        {chain: getTestChain(), retainHeights: 1, hasNoSnapshot: true},
 	} {
 		settings := testSettings
-		settings.RetainHeights = test.retainHeights
+		settings.RetainHeights = int64(test.retainHeights)
 		n := test.chain.openNode(t, crashfs.New(), nil, settings).appendHeights(testTip)
 		if test.hasNoSnapshot {
 			requireNoError(t, n.store.RemoveSnapshot(27))

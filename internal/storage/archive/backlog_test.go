@@ -16,11 +16,11 @@ type snapshotObservingBucket struct {
 	onSnapshot func()
 }
 
-func (b *snapshotObservingBucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
+func (b *snapshotObservingBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
 	if path.Dir(name) == path.Dir(getSnapshotName(1)) {
 		b.onSnapshot()
 	}
-	return b.Bucket.WriteObject(ctx, name, writeContent)
+	return b.Bucket.WriteObject(ctx, name, mode, writeContent)
 }
 
 func TestSnapshotsDoNotStarveSegments(t *testing.T) {

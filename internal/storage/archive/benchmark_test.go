@@ -152,7 +152,7 @@ func BenchmarkEmptyBlocks(b *testing.B) {
 		}
 		if manifest.LastHeight = heights.Last; sealedCount%keptShare == 0 {
 			keptHeights = append(keptHeights, heights.First)
-			requireNoError(b, bucket.WriteObject(b.Context(), getSegmentName(heights), func(writer io.Writer) error {
+			requireNoError(b, bucket.WriteObject(b.Context(), getSegmentName(heights), ReplaceObject, func(writer io.Writer) error {
 				return writeSegment(writer, heights, func(height types.Height) (*entry, error) { return readStoredEntry(blockStore, height) })
 			}))
 		}
@@ -166,7 +166,7 @@ func BenchmarkEmptyBlocks(b *testing.B) {
 			sealedCount++
 		}
 	}
-	requireNoError(b, errors.Join(writeManifest(b.Context(), bucket, manifest),
+	requireNoError(b, errors.Join(writeManifest(b.Context(), bucket, ReplaceObject, manifest),
 		blockStore.SaveSnapshot(manifest.LastHeight, generator.State.CaptureSnapshot()), blockStore.Close()))
 	blockStore = measureOpen(b, dataDirectory)
 	b.ReportMetric(float64(logBytes+sumFileSizes(b, filepath.Join(dataDirectory, "log")))/float64(manifest.LastHeight), "log-B/height")

@@ -33,6 +33,22 @@ type ownBranch struct {
 	findBlockHash func(types.Height) types.Hash
 }
 
+// findOwnBlockHash returns the zero hash for a height that the node does not know.
+func (b *ownBranch) findOwnBlockHash(height types.Height) types.Hash {
+	if commit, err := b.store.ReadCommit(height + 1); err == nil {
+		return commit.Header.Context.ParentHash
+	}
+	if commit, err := b.store.ReadCommit(height); err == nil {
+		return commit.Header.GetHash()
+	}
+	if b.findBlockHash == nil {
+		return types.Hash{}
+	}
+	return b.findBlockHash(height)
+}
+
+func (b *ownBranch) isKnown(height types.Height) bool { return !b.findOwnBlockHash(height).IsZero() }
+
 // compareCommit fails if the authentic commit differs from the node's own. isOwn says that its next context is proven to be
 // the node's, which needs the store to know the height.
 func (b *ownBranch) compareCommit(commit *store.Commit) (isOwn bool, err error) {

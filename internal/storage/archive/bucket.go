@@ -29,11 +29,24 @@ func newInvalidError(cause error) error {
 	return fmt.Errorf("%w: %w", ErrInvalid, cause)
 }
 
+// WriteMode says what a write does to an existing object.
+type WriteMode bool
+
+const (
+	// CreateObject fails with fs.ErrExist if the object exists when the write completes.
+	CreateObject WriteMode = false
+	// ReplaceObject is for the manifest, and for an object that was read and found invalid.
+	ReplaceObject WriteMode = true
+)
+
+// lockFileName is the file that serializes the writes of all processes to a DirectoryBucket.
+const lockFileName = "archive.lock"
+
 // Bucket stores named objects. Names use forward slashes.
 type Bucket interface {
-	// WriteObject atomically and durably replaces the object with what writeContent writes. If that
+	// WriteObject atomically and durably stores what writeContent writes. If that
 	// fails, the object is unchanged.
-	WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error
+	WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error
 	// OpenObject opens an object; the error matches fs.ErrNotExist if there is none. Reads use ctx.
 	OpenObject(ctx context.Context, name string) (*vfs.Reader, error)
 	// ListObjects returns the sorted names, relative to directory, of the objects in it.
@@ -47,10 +60,24 @@ type DirectoryBucket struct {
 }
 
 // WriteObject implements Bucket.
-func (b DirectoryBucket) WriteObject(_ context.Context, name string, writeContent func(io.Writer) error) error {
+func (b DirectoryBucket) WriteObject(_ context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
 	path := filepath.Join(b.Path, filepath.FromSlash(name))
 	if err := b.FileSystem.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
+	}
+	lock, err := b.FileSystem.Lock(filepath.Join(b.Path, lockFileName))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if mode == CreateObject {
+		file, err := b.FileSystem.Open(path)
+		if err == nil {
+			return errors.Join(fs.ErrExist, file.Close())
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return vfs.WriteAtomically(b.FileSystem, path, writeContent)
 }
@@ -116,19 +143,20 @@ func readRange(object *vfs.Reader, offset, length int64) ([]byte, error) {
 	return data, err
 }
 
-func writeSmallObject(ctx context.Context, bucket Bucket, name string, data []byte) error {
-	return bucket.WriteObject(ctx, name, func(writer io.Writer) error {
+func writeSmallObject(ctx context.Context, bucket Bucket, name string, mode WriteMode, data []byte) error {
+	return bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
 		_, err := writer.Write(data)
 		return err
 	})
 }
 
 // ensureObject calls check, and if the object is invalid, replaces it with write and checks it again.
-// It replaces an object that it could not read only if check returns errUnreadableObject.
-func ensureObject(name string, check, write func() error) error {
+// It replaces an object that it could not read only if check returns errUnreadableObject. A missing object that another
+// writer creates meanwhile stays.
+func ensureObject(name string, check func() error, write func(WriteMode) error) error {
 	err := check()
 	if errors.Is(err, ErrInvalid) {
-		if writeErr := write(); writeErr != nil {
+		if writeErr := write(WriteMode(!errors.Is(err, errMissingObject))); writeErr != nil && !errors.Is(writeErr, fs.ErrExist) {
 			return fmt.Errorf("%w %s: %w (reading it gave: %s)", errRepairFailed, name, writeErr, err.Error())
 		}
 		err = check()

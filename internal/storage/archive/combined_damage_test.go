@@ -30,7 +30,7 @@ func (n *testNode) restartWithFaults(t *testing.T, faultsByName map[string]strin
 				offset += bytes.IndexAny(content[offset:], "0123456789")
 			}
 			content[offset] ^= 1
-			requireNoError(t, writeSmallObject(t.Context(), bucket.Bucket, name, content))
+			requireNoError(t, writeSmallObject(t.Context(), bucket.Bucket, name, ReplaceObject, content))
 		case "missing":
 			requireNoError(t, restarted.fileSystem.Remove("archive/"+name))
 		case "unreadable":

@@ -66,7 +66,7 @@ func TestManifestWithADamagedVersionNumberIsRebuilt(t *testing.T) {
 	n := createArchivedNode(t, nil)
 	content := chaintest.Must(readSmallObject(t.Context(), n.bucket, manifestName))
 	content[bytes.IndexByte(content, '1')] = '3' // The version is the first member.
-	requireNoError(t, writeSmallObject(t.Context(), n.bucket, manifestName, content))
+	requireNoError(t, writeSmallObject(t.Context(), n.bucket, manifestName, ReplaceObject, content))
 	n = n.cloneNode()
 	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
 	n.requireArchived()

@@ -56,6 +56,8 @@ type testChain struct {
 	*historygen.Generator
 	heights   []*historygen.Height // Indexed by height.
 	snapshots map[types.Height]io.WriterTo
+	// omittedConfirm is the certificate of unconfirmedHeight.
+	omittedConfirm *types.Aggregate
 }
 
 var getTestChain = sync.OnceValue(func() *testChain { return generateChain(1) })
@@ -85,7 +87,7 @@ func generateChainWithPowers(evidenceAgeHeights uint64, powersByHeight map[types
 			generated.snapshots[height] = generated.State.CaptureSnapshot()
 		}
 	}
-	generated.heights[unconfirmedHeight].Confirm = nil
+	generated.omittedConfirm, generated.heights[unconfirmedHeight].Confirm = generated.heights[unconfirmedHeight].Confirm, nil
 	return generated
 }
 
@@ -193,7 +195,7 @@ func (b *faultyBucket) countRequest() error {
 	return nil
 }
 
-func (b *faultyBucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
+func (b *faultyBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
 	failure := b.countRequest()
 	var content bytes.Buffer
 	if err := writeContent(&content); err != nil || (failure != nil && b.requestCount.Load()%2 == 1) {
@@ -202,7 +204,7 @@ func (b *faultyBucket) WriteObject(ctx context.Context, name string, writeConten
 	if b.corruptsWrites && bytes.HasPrefix([]byte(name), []byte("segments/")) {
 		content.Bytes()[0] ^= 0xff
 	}
-	return errors.Join(writeSmallObject(ctx, b.Bucket, name, content.Bytes()), failure)
+	return errors.Join(writeSmallObject(ctx, b.Bucket, name, mode, content.Bytes()), failure)
 }
 
 func (b *faultyBucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, error) {

@@ -20,7 +20,7 @@ const locationFileName = "archive-location"
 
 var errEmptyLocation = errors.New("held this node's archive and is now empty")
 
-var errManifestChanged = errors.New("the manifest has changed since this node read it, as after a mount; it will be read again")
+var errManifestChanged = errors.New("the manifest has changed since this node read it, as after a mount or with a second writer; it will be read again")
 
 func (a *Archiver) getLocationPath() string { return filepath.Join(a.DataDirectory, locationFileName) }
 
@@ -209,11 +209,13 @@ func (a *Archiver) readFirstEntry(ctx context.Context, heights store.Range) (fir
 }
 
 // checkManifestUnchanged precedes every write and all pruning, so that neither acts on the
-// content of another archive than the one that is at the location now.
+// content of another archive than the one that is at the location now. A node that only reads adopts the writer's additions.
 func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
 	var checksum types.Hash
 	if stored, err := a.readOwnManifest(ctx, a.chainID); err == nil {
-		checksum = stored.Checksum
+		if checksum = stored.Checksum; !a.isWriter && stored.extends(a.manifest) {
+			a.setManifest(stored)
+		}
 	} else if !isManifestLost(err) {
 		return err
 	}
@@ -230,11 +232,11 @@ type guardedBucket struct {
 	checkWrite func(context.Context) error
 }
 
-func (b guardedBucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
+func (b guardedBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
 	if err := b.checkWrite(ctx); err != nil {
 		return err
 	}
-	return b.Bucket.WriteObject(ctx, name, writeContent)
+	return b.Bucket.WriteObject(ctx, name, mode, writeContent)
 }
 
 // getGuardedBucket returns the bucket for writes. An intact object of another chain looks invalid, and must not be repaired.

@@ -15,7 +15,7 @@ func TestDamagedManifestAndGenesisAreRepairedOnlyByANodeOfTheirChain(t *testing.
 	for _, isGenesisMissing := range []bool{false, true} {
 		n := createArchivedNode(t, nil)
 		for _, name := range []string{manifestName, genesisName} {
-			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, []byte("{")))
+			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, ReplaceObject, []byte("{")))
 		}
 		err := generateChain(2).openNode(t, crashfs.New(), n.bucket, testSettings).archiver.ArchiveAndPrune(t.Context())
 		if content := chaintest.Must(readSmallObject(t.Context(), n.bucket, genesisName)); err == nil || string(content) != "{" {
@@ -50,7 +50,7 @@ type readOnlyBucket struct {
 	t *testing.T
 }
 
-func (b *readOnlyBucket) WriteObject(_ context.Context, name string, _ func(io.Writer) error) error {
+func (b *readOnlyBucket) WriteObject(_ context.Context, name string, mode WriteMode, _ func(io.Writer) error) error {
 	b.t.Errorf("the node writes %s, expected no write", name)
 	return errUnavailable
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// formatVersion is the version of the manifest and of every object.
+// formatVersion is the version of the manifest and of every object but the segments.
 const formatVersion = 1
 
 const (
@@ -59,6 +59,11 @@ func (m *Manifest) getSegmentRange(height types.Height) store.Range {
 	return store.Range{First: first, Last: first + types.Height(m.SegmentHeights) - 1}
 }
 
+// extends reports whether m, of the same chain, lists every segment of earlier.
+func (m *Manifest) extends(earlier *Manifest) bool {
+	return m.SegmentHeights == earlier.SegmentHeights && m.LastHeight >= earlier.LastHeight
+}
+
 // ReadManifest reads the manifest of the archive of the chain with chainID.
 func ReadManifest(ctx context.Context, bucket Bucket, chainID types.Hash) (*Manifest, error) {
 	data, err := readSmallObject(ctx, bucket, manifestName)
@@ -94,11 +99,11 @@ func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
 	return manifest, nil
 }
 
-func writeManifest(ctx context.Context, bucket Bucket, manifest Manifest) error {
+func writeManifest(ctx context.Context, bucket Bucket, mode WriteMode, manifest Manifest) error {
 	manifest.Checksum = manifest.computeChecksum()
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err == nil {
-		err = writeSmallObject(ctx, bucket, manifestName, append(data, '\n'))
+		err = writeSmallObject(ctx, bucket, manifestName, mode, append(data, '\n'))
 	}
 	return describeObject(manifestName, err)
 }

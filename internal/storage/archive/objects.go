@@ -23,8 +23,8 @@ func getSnapshotName(height types.Height) string { return fmt.Sprintf("snapshots
 
 func getEpochProofName(epoch types.Epoch) string { return fmt.Sprintf("epochs/%010d.proof", epoch) }
 
-func writeCompressedObject(ctx context.Context, bucket Bucket, name string, content io.Reader) error {
-	return bucket.WriteObject(ctx, name, func(writer io.Writer) error {
+func writeCompressedObject(ctx context.Context, bucket Bucket, name string, mode WriteMode, content io.Reader) error {
+	return bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
 		encoder, err := zstd.NewWriter(writer, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 		if err != nil {
 			return err

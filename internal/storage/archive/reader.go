@@ -25,6 +25,8 @@ type Reader struct {
 	onUnreadable func(types.Height) (isDamaged bool)
 	// getLastHeight, unless it is nil, returns the height above which no request is made.
 	getLastHeight func() types.Height
+	// outline is the last one that ReadHeader has authenticated.
+	outline atomic.Pointer[outline]
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
 	// SegmentHeights is used, which changes only with a new archive.
 	manifest atomic.Pointer[Manifest]
@@ -80,12 +82,49 @@ func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed,
 	return committed, err
 }
 
-// checkEntry returns an error that matches store.ErrDamaged if the archive answers and has no valid entry of height.
+// ReadHeader implements store.PartialArchive. Consecutive heights cost one read of each segment's outline.
+func (r *Reader) ReadHeader(height types.Height) (*types.Header, error) {
+	current := r.outline.Load()
+	if current == nil || !current.heights.Contains(height) {
+		if err := r.runRead(height, func() (err error) { current, err = r.readOutline(height); return err }); err != nil {
+			return nil, err
+		}
+		r.outline.Store(current)
+	}
+	if current.headers != nil {
+		return &current.headers[height-current.heights.First], nil
+	}
+	commit, err := r.ReadCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	return &commit.Header, nil
+}
+
+// readOutline returns an outline without headers if the segment has none, or none that is known to be of the node's branch.
+func (r *Reader) readOutline(height types.Height) (*outline, error) {
+	segment, err := r.openSegmentAt(height)
+	if err != nil {
+		return nil, err
+	}
+	defer segment.Close()
+	read, err := segment.readOutline(r.lightClient)
+	if err != nil || (read != nil && (r.branch == nil || r.branch.findOwnBlockHash(read.heights.Last) == read.getLastBlockHash())) {
+		return read, err
+	}
+	return &outline{heights: segment.heights}, nil
+}
+
 func (r *Reader) checkEntry(height types.Height, check func(*entry) error) error {
+	return r.runRead(height, func() error { return r.readAndCheckEntry(height, check) })
+}
+
+// runRead returns an error that matches store.ErrDamaged if the archive answers and has no valid entry of height.
+func (r *Reader) runRead(height types.Height, read func() error) error {
 	if r.getLastHeight != nil && height > r.getLastHeight() {
 		return fmt.Errorf("archived height %d: %w", height, store.ErrNotFound)
 	}
-	err := r.readAndCheckEntry(height, check)
+	err := read()
 	isDamaged := errors.Is(err, ErrInvalid) || isOtherBranch(err)
 	if (isDamaged || isReadError(err)) && r.onUnreadable != nil {
 		isDamaged = r.onUnreadable(height) || isDamaged
@@ -118,7 +157,7 @@ func (r *Reader) readAndCheckEntry(height types.Height, check func(*entry) error
 	return newSegmentError(frame.segment, height, err)
 }
 
-func (r *Reader) readFrame(height types.Height) (_ *cachedFrame, err error) {
+func (r *Reader) openSegmentAt(height types.Height) (_ *segmentReader, err error) {
 	manifest := r.manifest.Load()
 	if manifest == nil {
 		if manifest, err = ReadManifest(r.ctx, r.bucket, r.chainID); err != nil {
@@ -126,7 +165,11 @@ func (r *Reader) readFrame(height types.Height) (_ *cachedFrame, err error) {
 		}
 		r.manifest.Store(manifest)
 	}
-	segment, err := openSegment(r.ctx, r.bucket, manifest.getSegmentRange(height))
+	return openSegment(r.ctx, r.bucket, manifest.getSegmentRange(height))
+}
+
+func (r *Reader) readFrame(height types.Height) (*cachedFrame, error) {
+	segment, err := r.openSegmentAt(height)
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +189,7 @@ func visitHeights(
 		return err
 	}
 	defer segment.Close()
+	var last *entry
 	for _, frame := range segment.frames[segment.findFrame(firstHeight):] {
 		entries, err := segment.readFrame(frame)
 		if err != nil {
@@ -159,7 +203,8 @@ func visitHeights(
 			if err := errors.Join(ctx.Err(), visit(committed)); err != nil {
 				return err
 			}
+			last = archived
 		}
 	}
-	return nil
+	return segment.checkOutline(lightClient, &last.Header)
 }

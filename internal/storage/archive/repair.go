@@ -17,16 +17,20 @@ const minScrubCostBytes = 64 << 10
 type ScrubSchedule struct {
 	// BytesPerSecond is 0 to disable the scrub.
 	BytesPerSecond int64
+	// MaxPassBytes, unless it is 0, ends a pass early, so that its cost does not grow with the archive. The next one resumes there.
+	MaxPassBytes int64
 	// StartDelay precedes the first pass, and PassInterval every later one.
 	StartDelay, PassInterval time.Duration
 }
 
 // scrubState is the progress of a pass. A pass goes downwards, so that each segment is compared with a context that
-// the one above has proven. It starts at a random segment, so that frequent restarts leave none unchecked.
+// the one above has proven. The first starts at a random segment, so that frequent restarts leave none unchecked.
 type scrubState struct {
 	dueTime        time.Time
 	nextHeight     types.Height
 	remainingCount uint64
+	passBytes      int64
+	isStarted      bool
 }
 
 // repairNextSegment checks the segment of a failed read, or else the next damaged one, and rewrites it if necessary.
@@ -60,7 +64,7 @@ func (a *Archiver) checkArchivedSegment(ctx context.Context, heights store.Range
 
 // scrubDueSegments returns after at most checkInterval and one segment.
 func (a *Archiver) scrubDueSegments(ctx context.Context) error {
-	if a.Scrub.BytesPerSecond == 0 || !a.isBranchChecked || a.isManifestStale || a.manifest.LastHeight == 0 {
+	if a.Scrub.BytesPerSecond == 0 || !a.isWriter || !a.isBranchChecked || a.isManifestStale || a.manifest.LastHeight == 0 {
 		return nil
 	}
 	state, startTime := &a.scrub, time.Now()
@@ -72,8 +76,10 @@ func (a *Archiver) scrubDueSegments(ctx context.Context) error {
 			if a.checkManifestUnchanged(ctx) == nil { // Otherwise the first segment fails in the same way.
 				a.tryMarkUnlistedSegments(ctx, a.manifest)
 			}
-			state.remainingCount = uint64(a.manifest.LastHeight) / a.manifest.SegmentHeights
-			state.nextHeight = 1 + rand.N(a.manifest.LastHeight) //nolint:gosec // Any start is correct.
+			state.remainingCount, state.passBytes = uint64(a.manifest.LastHeight)/a.manifest.SegmentHeights, 0
+		}
+		if !state.isStarted {
+			state.nextHeight, state.isStarted = 1+rand.N(a.manifest.LastHeight), true //nolint:gosec // Any start is correct.
 		}
 		if state.nextHeight == 0 || state.nextHeight > a.manifest.LastHeight {
 			state.nextHeight = a.manifest.LastHeight
@@ -84,9 +90,10 @@ func (a *Archiver) scrubDueSegments(ctx context.Context) error {
 			return err // The whole archive is unavailable or has changed, so the pass resumes at this segment.
 		}
 		state.nextHeight = heights.First - 1
-		state.dueTime = state.dueTime.Add(ratelimit.GetCost(max(byteCount, minScrubCostBytes), a.Scrub.BytesPerSecond))
-		if state.remainingCount--; state.remainingCount == 0 {
-			state.dueTime = time.Now().Add(a.Scrub.PassInterval)
+		byteCount = max(byteCount, minScrubCostBytes)
+		state.dueTime, state.passBytes = state.dueTime.Add(ratelimit.GetCost(byteCount, a.Scrub.BytesPerSecond)), state.passBytes+byteCount
+		if state.remainingCount--; state.remainingCount == 0 || (a.Scrub.MaxPassBytes > 0 && state.passBytes >= a.Scrub.MaxPassBytes) {
+			state.dueTime, state.remainingCount = time.Now().Add(a.Scrub.PassInterval), 0
 		}
 		if err != nil && !a.problems.listHeights().Contains(heights.First) { // repairNextSegment retries the others.
 			return err

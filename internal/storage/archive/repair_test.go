@@ -153,7 +153,7 @@ func TestLostManifestIsRebuiltFromTheNamesOfTheObjects(t *testing.T) {
 		"missing": func(n *testNode) error { return n.fileSystem.Remove("archive/" + manifestName) },
 		"damaged": func(n *testNode) error { return n.fileSystem.CorruptByte("archive/"+manifestName, 60) },
 		"empty, of another length": func(n *testNode) error {
-			return writeManifest(t.Context(), n.bucket, Manifest{Version: formatVersion, ChainID: n.ChainID, SegmentHeights: 25})
+			return writeManifest(t.Context(), n.bucket, ReplaceObject, Manifest{Version: formatVersion, ChainID: n.ChainID, SegmentHeights: 25})
 		},
 	} {
 		n := source.openNode(t, source.fileSystem.Clone(), nil, settings)
@@ -168,7 +168,7 @@ func TestLostManifestIsRebuiltFromTheNamesOfTheObjects(t *testing.T) {
 func TestManifestOfALaterVersionIsNotReplaced(t *testing.T) {
 	n := createArchivedNode(t, nil).cloneNode()
 	content := fmt.Sprintf(`{"new_member": 1, "version": %d}`, formatVersion+1)
-	requireNoError(t, writeSmallObject(t.Context(), n.bucket, manifestName, []byte(content)))
+	requireNoError(t, writeSmallObject(t.Context(), n.bucket, manifestName, ReplaceObject, []byte(content)))
 	if err := n.archiver.ArchiveAndPrune(t.Context()); err == nil || string(chaintest.Must(readSmallObject(t.Context(), n.bucket, manifestName))) != content {
 		t.Fatalf("the error is %v, or the manifest was replaced", err)
 	}

@@ -23,11 +23,8 @@ import (
 )
 
 const (
-	// s3PartBytes is the upload buffer. With the 10,000 parts of S3 it allows objects of 156 GiB.
-	s3PartBytes    = 16 << 20
 	s3ReadTimeout  = time.Minute
 	s3ListTimeout  = time.Hour
-	s3WriteTimeout = 6 * time.Hour
 	s3AttemptCount = 3
 )
 
@@ -81,29 +78,6 @@ var errMissingBucket = errors.New("the bucket does not exist")
 func isMissingBucket(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
 	return errors.Is(err, errMissingBucket) || response.Code == minio.NoSuchBucket
-}
-
-// errIncompleteContent hides the cause from the client, which takes io.ErrUnexpectedEOF for the end.
-var errIncompleteContent = errors.New("the content of the object is incomplete")
-
-func (b *s3Bucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
-	ctx, cancel := context.WithTimeout(ctx, s3WriteTimeout)
-	defer cancel()
-	reader, writer := io.Pipe()
-	uploadResult := make(chan error, 1)
-	go func() {
-		// A bucket with Object Lock requires a checksum, and every S3 service knows Content-MD5.
-		options := minio.PutObjectOptions{PartSize: s3PartBytes, SendContentMd5: true}
-		_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), reader, -1, options)
-		reader.CloseWithError(err)
-		uploadResult <- err
-	}()
-	err := writeContent(writer)
-	if err != nil {
-		writer.CloseWithError(errIncompleteContent)
-	}
-	writer.Close()
-	return cmp.Or(err, <-uploadResult)
 }
 
 func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, error) {

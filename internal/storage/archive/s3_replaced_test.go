@@ -39,7 +39,7 @@ func TestS3ListingRebuildsADamagedManifest(t *testing.T) {
 	bucket, _ := createS3Bucket(t)
 	n := createArchivedNode(t, bucket)
 	expected := chaintest.Must(readSmallObject(t.Context(), bucket, manifestName))
-	requireNoError(t, writeSmallObject(t.Context(), bucket, manifestName, nil))
+	requireNoError(t, writeSmallObject(t.Context(), bucket, manifestName, ReplaceObject, nil))
 	requireNoError(t, n.openNode(t, n.fileSystem.Clone(), bucket, testSettings).archiver.ArchiveAndPrune(t.Context()))
 	if actual := chaintest.Must(readSmallObject(t.Context(), bucket, manifestName)); string(actual) != string(expected) {
 		t.Fatalf("the manifest is %s, expected %s", actual, expected)

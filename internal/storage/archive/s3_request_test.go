@@ -36,7 +36,7 @@ func recordUpload(t *testing.T, endpoint, region string) *recordingTransport {
 	transport := new(recordingTransport)
 	bucket, err := openS3Bucket(Settings{Location: "s3://bucket/prefix", S3Endpoint: endpoint, S3Region: region}, transport)
 	requireNoError(t, err)
-	requireNoError(t, writeSmallObject(t.Context(), bucket, "object", []byte("content")))
+	requireNoError(t, writeSmallObject(t.Context(), bucket, "object", ReplaceObject, []byte("content")))
 	return transport
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestS3CallThatReceivesSingleBytesFailsInBoundedTime(t *testing.T) {
-	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPost: writeTestObject, http.MethodGet: listTestObjects} {
+	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPost: writeTestParts, http.MethodGet: listTestObjects} {
 		synctest.Test(t, func(t *testing.T) {
 			bucket := openPipeBucket(t, func(request *http.Request, writer io.Writer) bool {
 				if request.Method != method || request.URL.Query().Has("uploads") {

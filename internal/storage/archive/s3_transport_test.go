@@ -38,7 +38,12 @@ func openPipeBucket(t *testing.T, injectFault func(*http.Request, io.Writer) boo
 }
 
 func writeTestObject(ctx context.Context, bucket Bucket) error {
-	return writeSmallObject(ctx, bucket, "object", make([]byte, 1<<20))
+	return writeSmallObject(ctx, bucket, "object", ReplaceObject, make([]byte, 1<<20))
+}
+
+// writeTestParts ends with a POST request.
+func writeTestParts(ctx context.Context, bucket Bucket) error {
+	return writeSmallObject(ctx, bucket, "object", ReplaceObject, make([]byte, s3PartBytes+1))
 }
 
 func listTestObjects(ctx context.Context, bucket Bucket) error {
@@ -47,7 +52,7 @@ func listTestObjects(ctx context.Context, bucket Bucket) error {
 }
 
 func TestS3CallWhoseBodyStallsFailsInBoundedTime(t *testing.T) {
-	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPut: writeTestObject, http.MethodPost: writeTestObject, http.MethodGet: listTestObjects} {
+	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPut: writeTestObject, http.MethodPost: writeTestParts, http.MethodGet: listTestObjects} {
 		synctest.Test(t, func(t *testing.T) {
 			bucket := openPipeBucket(t, func(request *http.Request, writer io.Writer) bool {
 				isStalled := request.Method == method && !request.URL.Query().Has("uploads")
@@ -74,6 +79,6 @@ func TestSlowS3UploadThatMakesProgressSucceeds(t *testing.T) {
 			}
 			return false
 		})
-		requireNoError(t, writeSmallObject(t.Context(), bucket, "object", make([]byte, 1<<20)))
+		requireNoError(t, writeSmallObject(t.Context(), bucket, "object", ReplaceObject, make([]byte, 1<<20)))
 	})
 }

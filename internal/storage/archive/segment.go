@@ -18,15 +18,18 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A segment object is a run of Zstandard frames, each of whole entries, then a table of the frames, then
+// A segment object is a run of Zstandard frames, each of whole entries, then the outline, a table of both, and
 // the table's length and SHA-256. Reading one height reads the table and one frame.
 const (
+	// segmentVersion adds the outline to version 1.
+	segmentVersion = 2
 	// minFrameBytes is the uncompressed size from which a frame ends.
 	minFrameBytes = 128 << 10
 	// maxFrameBytes allows the largest block with its evidence and results, which can be 2.5 times its size.
 	maxFrameBytes = 5 * types.MaxBlockBytesLimit
 	frameInfoSize = 4 + 4 + crypto.HashSize
 	trailerSize   = 4 + crypto.HashSize
+	tableHeadSize = 1 + 8 + frameInfoSize
 )
 
 var errChecksum = errors.New("checksum mismatch")
@@ -76,23 +79,33 @@ type frameInfo struct {
 
 // writeSegment writes the entries that readHeight returns for heights.
 func writeSegment(writer io.Writer, heights store.Range, readHeight func(types.Height) (*entry, error)) error {
-	table := binary.BigEndian.AppendUint64([]byte{formatVersion}, uint64(heights.First))
-	var content, frame []byte
+	table := binary.BigEndian.AppendUint64([]byte{segmentVersion}, uint64(heights.First))
+	var content, frame, outlineContent []byte
+	writeFrame := func(content []byte, heightCount types.Height) error {
+		frame = getFrameEncoder().EncodeAll(content, frame[:0])
+		hash := crypto.HashBytes(frame)
+		table = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(table, uint32(heightCount)), uint32(len(frame))), hash[:]...)
+		_, err := writer.Write(frame)
+		return err
+	}
 	for height, frameStart := heights.First, heights.First; height <= heights.Last; height++ {
 		archived, err := readHeight(height)
 		if err != nil {
 			return err
 		}
+		if outlineContent = archived.Header.AppendTo(outlineContent); height == heights.Last {
+			outlineContent = archived.Certificate.AppendTo(outlineContent)
+		}
 		if content = archived.appendTo(content); len(content) < minFrameBytes && height < heights.Last {
 			continue
 		}
-		frame = getFrameEncoder().EncodeAll(content, frame[:0])
-		if _, err := writer.Write(frame); err != nil {
+		if err := writeFrame(content, height-frameStart+1); err != nil {
 			return err
 		}
-		hash := crypto.HashBytes(frame)
-		table = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(table, uint32(height-frameStart+1)), uint32(len(frame)))
-		table, content, frameStart = append(table, hash[:]...), content[:0], height+1
+		content, frameStart = content[:0], height+1
+	}
+	if err := writeFrame(outlineContent, 0); err != nil {
+		return err
 	}
 	_, err := writer.Write(appendTrailer(table))
 	return err
@@ -106,8 +119,15 @@ func appendTrailer(table []byte) []byte {
 // segmentReader is an open segment object. Its read methods are safe for concurrent use.
 type segmentReader struct {
 	*vfs.Reader
+	*segmentTable
+}
+
+// segmentTable is immutable.
+type segmentTable struct {
 	heights store.Range
 	frames  []frameInfo
+	// outlineFrame has no bytes in a segment of version 1.
+	outlineFrame frameInfo
 }
 
 func openSegment(ctx context.Context, bucket Bucket, heights store.Range) (*segmentReader, error) {
@@ -115,7 +135,7 @@ func openSegment(ctx context.Context, bucket Bucket, heights store.Range) (*segm
 	if err != nil {
 		return nil, newSegmentError(heights, heights.First, err)
 	}
-	segment := &segmentReader{Reader: object, heights: heights}
+	segment := &segmentReader{Reader: object, segmentTable: &segmentTable{heights: heights}}
 	if err := segment.readTable(); err != nil {
 		object.Close()
 		return nil, newSegmentError(heights, heights.First, err)
@@ -125,7 +145,7 @@ func openSegment(ctx context.Context, bucket Bucket, heights store.Range) (*segm
 
 // readTable reads the largest table that the segment can have, in one request.
 func (s *segmentReader) readTable() error {
-	tailSize := min(s.Size(), 9+int64(s.heights.Last-s.heights.First+1)*frameInfoSize+trailerSize)
+	tailSize := min(s.Size(), tableHeadSize+int64(s.heights.Last-s.heights.First+1)*frameInfoSize+trailerSize)
 	tail, err := readRange(s.Reader, s.Size()-tailSize, tailSize)
 	if err != nil {
 		return err
@@ -139,15 +159,25 @@ func (s *segmentReader) readTable() error {
 		return fmt.Errorf("%w: frame table: %w", ErrInvalid, errChecksum)
 	}
 	s.frames, err = codec.Decode(table, func(reader *codec.Reader) (frames []frameInfo) {
-		reader.ExpectVersion("segment", formatVersion)
+		hasOutline := !reader.SkipPrefix(formatVersion)
+		if hasOutline {
+			reader.ExpectVersion("segment", segmentVersion)
+		}
 		first, offset := types.ReadHeight(reader), int64(0)
 		next := first
 		for reader.GetRemainingCount() > 0 {
 			heightCount, length := types.Height(reader.ReadUint32()), int64(reader.ReadUint32())
-			if heightCount == 0 || length > maxFrameBytes {
+			frame := frameInfo{store.Range{First: next, Last: next + heightCount - 1}, offset, length, types.ReadHash(reader)}
+			isOutline := hasOutline && reader.GetRemainingCount() == 0
+			if (heightCount == 0) != isOutline || length == 0 || length > maxFrameBytes {
 				reader.Fail("frame has %d heights and %d bytes", heightCount, length)
 			}
-			frames = append(frames, frameInfo{store.Range{First: next, Last: next + heightCount - 1}, offset, length, types.ReadHash(reader)})
+			if isOutline {
+				frame.heights = s.heights
+				s.outlineFrame = frame
+			} else {
+				frames = append(frames, frame)
+			}
 			next, offset = next+heightCount, offset+length
 		}
 		if (store.Range{First: first, Last: next - 1}) != s.heights || offset+int64(len(table))+trailerSize != s.Size() {
@@ -165,26 +195,7 @@ func (s *segmentReader) findFrame(height types.Height) int {
 
 // readFrame returns one entry for each height of frame. They are intact but not yet authenticated.
 func (s *segmentReader) readFrame(frame frameInfo) ([]*entry, error) {
-	data, err := readRange(s.Reader, frame.offset, frame.length)
-	if err != nil {
-		return nil, newSegmentError(s.heights, frame.heights.First, err)
-	}
-	entries, err := decodeFrame(data, frame)
-	if err != nil {
-		err = fmt.Errorf("%w: frame of heights %d to %d at byte %d: %w", ErrInvalid, frame.heights.First, frame.heights.Last, frame.offset, err)
-	}
-	return entries, newSegmentError(s.heights, frame.heights.First, err)
-}
-
-func decodeFrame(data []byte, frame frameInfo) ([]*entry, error) {
-	if crypto.HashBytes(data) != frame.hash {
-		return nil, errChecksum
-	}
-	content, err := getFrameDecoder().DecodeAll(data, nil)
-	if err != nil {
-		return nil, err
-	}
-	return codec.Decode(content, func(reader *codec.Reader) (entries []*entry) {
+	return decodeFrame(s, frame, func(reader *codec.Reader) (entries []*entry) {
 		for height := frame.heights.First; height <= frame.heights.Last && reader.GetError() == nil; height++ {
 			if entries = append(entries, readEntry(reader)); entries[len(entries)-1].GetHeight() != height {
 				reader.Fail("the entry of height %d has another height", height)
@@ -192,4 +203,20 @@ func decodeFrame(data []byte, frame frameInfo) ([]*entry, error) {
 		}
 		return entries
 	})
+}
+
+func decodeFrame[T any](segment *segmentReader, frame frameInfo, read func(*codec.Reader) T) (value T, err error) {
+	data, err := readRange(segment.Reader, frame.offset, frame.length)
+	if err != nil {
+		return value, newSegmentError(segment.heights, frame.heights.First, err)
+	}
+	if crypto.HashBytes(data) != frame.hash {
+		err = errChecksum
+	} else if data, err = getFrameDecoder().DecodeAll(data, nil); err == nil {
+		value, err = codec.Decode(data, read)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: frame of heights %d to %d at byte %d: %w", ErrInvalid, frame.heights.First, frame.heights.Last, frame.offset, err)
+	}
+	return value, newSegmentError(segment.heights, frame.heights.First, err)
 }

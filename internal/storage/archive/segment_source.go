@@ -31,6 +31,11 @@ func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*en
 	if err == nil && s.isReplacement {
 		err = s.checkEntry(archived)
 	}
+	if err == nil && archived.confirm == nil { // Another node may have archived a certificate that this one lacks.
+		if previous := s.findPreviousEntry(height); previous != nil && previous.confirm != nil {
+			return previous, nil
+		}
+	}
 	if !errors.Is(err, store.ErrNotFound) {
 		return archived, err
 	}

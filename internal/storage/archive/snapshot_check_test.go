@@ -22,10 +22,10 @@ func (n *testNode) requireSnapshots(expected ...types.Height) {
 func (n *testNode) listWrongSnapshot() {
 	ctx, content := n.t.Context(), new(bytes.Buffer)
 	chaintest.Must(n.snapshots[27].WriteTo(content))
-	requireNoError(n.t, writeCompressedObject(ctx, n.bucket, getSnapshotName(15), content))
+	requireNoError(n.t, writeCompressedObject(ctx, n.bucket, getSnapshotName(15), ReplaceObject, content))
 	manifest := chaintest.Must(ReadManifest(ctx, n.bucket, n.Genesis.GetChainID()))
 	manifest.Snapshots[0].ObjectHash = chaintest.Must(hashSnapshot(ctx, n.bucket, SnapshotInfo{Height: 15}))
-	requireNoError(n.t, writeManifest(ctx, n.bucket, *manifest))
+	requireNoError(n.t, writeManifest(ctx, n.bucket, ReplaceObject, *manifest))
 }
 
 func TestSnapshotOfAnotherStateLeavesTheManifestWhenItsSegmentIsArchived(t *testing.T) {

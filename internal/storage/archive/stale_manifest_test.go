@@ -16,7 +16,7 @@ func createNodeWithStaleManifest(t *testing.T) *testNode {
 	n := createArchivedNode(t, nil)
 	manifest := chaintest.Must(ReadManifest(t.Context(), n.bucket, n.ChainID))
 	manifest.LastHeight, manifest.Snapshots = 10, nil
-	requireNoError(t, writeManifest(t.Context(), n.bucket, *manifest))
+	requireNoError(t, writeManifest(t.Context(), n.bucket, ReplaceObject, *manifest))
 	return n
 }
 
@@ -35,7 +35,7 @@ func TestRestoreEndsBeforeAnUnlistedSegmentThatDoesNotContinueTheArchive(t *test
 		"missing": func(n *testNode) error { return n.fileSystem.Remove("archive/" + name) },
 		"damaged": func(n *testNode) error { return n.fileSystem.CorruptByte("archive/"+name, 200) },
 		"of another branch": func(n *testNode) error {
-			return writeSmallObject(t.Context(), n.bucket, name, chaintest.Must(readSmallObject(t.Context(), other.bucket, name)))
+			return writeSmallObject(t.Context(), n.bucket, name, ReplaceObject, chaintest.Must(readSmallObject(t.Context(), other.bucket, name)))
 		},
 	} {
 		source := createNodeWithStaleManifest(t)

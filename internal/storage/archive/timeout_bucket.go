@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -19,6 +20,9 @@ const (
 	// maxPendingReads bounds the threads that a hung mount can block.
 	maxPendingReads = 64
 )
+
+// errIncompleteContent ends the content of a write that must not take effect.
+var errIncompleteContent = errors.New("the content of the object is incomplete")
 
 var errFileTimeout = fmt.Errorf("the file system has not answered for %v", fileTimeout)
 
@@ -104,7 +108,7 @@ func (o *timeoutObject) Close() error {
 	return nil
 }
 
-func (b *timeoutBucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
+func (b *timeoutBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(fileTimeout, func() { cancel(errFileTimeout) })
@@ -119,7 +123,7 @@ func (b *timeoutBucket) WriteObject(ctx context.Context, name string, writeConte
 	result := make(chan error, 1)
 	go func() {
 		defer func() { <-b.writeSlot }()
-		err := b.bucket.WriteObject(ctx, name, func(file io.Writer) error {
+		err := b.bucket.WriteObject(ctx, name, mode, func(file io.Writer) error {
 			_, err := io.Copy(file, reader)
 			return err
 		})

@@ -35,7 +35,7 @@ func TestCallsOfAHungMountEndWithTheirContextOrATimeout(t *testing.T) {
 		bucket := newTimeoutBucket(DirectoryBucket{FileSystem: fileSystem, Path: "archive"})
 		for timeout, expected := range map[time.Duration]error{time.Second: context.DeadlineExceeded, time.Hour: errFileTimeout} {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			writeErr := writeSmallObject(ctx, bucket, "object", []byte("abandoned"))
+			writeErr := writeSmallObject(ctx, bucket, "object", ReplaceObject, []byte("abandoned"))
 			_, readErr := readSmallObject(ctx, bucket, "object")
 			if cancel(); !errors.Is(writeErr, expected) || !errors.Is(readErr, expected) {
 				t.Errorf("errors are %v and %v, expected %v", writeErr, readErr, expected)
@@ -46,7 +46,7 @@ func TestCallsOfAHungMountEndWithTheirContextOrATimeout(t *testing.T) {
 		if _, err := readSmallObject(t.Context(), bucket, "object"); !errors.Is(err, errMissingObject) {
 			t.Errorf("reading the object of the abandoned write returned %v", err)
 		}
-		requireNoError(t, bucket.WriteObject(t.Context(), "object", func(writer io.Writer) error {
+		requireNoError(t, bucket.WriteObject(t.Context(), "object", ReplaceObject, func(writer io.Writer) error {
 			time.Sleep(2 * fileTimeout) // Slow content is no fault of the mount.
 			_, err := writer.Write([]byte("content"))
 			return err

@@ -36,8 +36,8 @@ func (b *badSectorBucket) OpenObject(ctx context.Context, name string) (*vfs.Rea
 	return object, err
 }
 
-func (b *badSectorBucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
-	err := b.Bucket.WriteObject(ctx, name, writeContent)
+func (b *badSectorBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
+	err := b.Bucket.WriteObject(ctx, name, mode, writeContent)
 	if err == nil {
 		b.writeCount++
 		b.unreadableNames = slices.DeleteFunc(b.unreadableNames, func(other string) bool { return other == name })

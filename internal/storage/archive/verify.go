@@ -225,7 +225,14 @@ func (v *verifier) queueFrames(ctx context.Context, segmentHeights, heights stor
 			return err
 		}
 	}
-	return nil
+	if heights.Last < segmentHeights.Last {
+		return nil
+	}
+	entries, err := segment.readFrame(segment.frames[len(segment.frames)-1])
+	if err != nil {
+		return err
+	}
+	return segment.checkOutline(v.lightClient, &entries[len(entries)-1].Header)
 }
 
 func (v *verifier) checkFrame(segment *segmentReader, frame frameInfo, selected store.Range) checkedFrame {

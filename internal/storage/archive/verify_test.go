@@ -100,7 +100,7 @@ func TestForgedEntryWithValidChecksumsIsNeitherVerifiedNorServed(t *testing.T) {
 		for _, forgedHeight := range []types.Height{14, unconfirmedHeight} {
 			t.Run(name, func(t *testing.T) {
 				n := createArchivedNode(t, nil)
-				requireNoError(t, n.bucket.WriteObject(t.Context(), getSegmentName(heights), func(writer io.Writer) error {
+				requireNoError(t, n.bucket.WriteObject(t.Context(), getSegmentName(heights), ReplaceObject, func(writer io.Writer) error {
 					return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
 						archived, err := readStoredEntry(source.store, height)
 						if height == forgedHeight {
@@ -199,12 +199,13 @@ func FuzzDecodeObjects(f *testing.F) {
 			_, _ = decoded.verifyContent(n.LightClient)
 		}
 		for _, content := range [][]byte{data, appendTrailer(bytes.Clone(data))} {
-			segment := &segmentReader{Reader: &vfs.Reader{SectionReader: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))}, heights: heights}
+			segment := &segmentReader{Reader: &vfs.Reader{SectionReader: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))}, segmentTable: &segmentTable{heights: heights}}
+			_, _ = segment.readFrame(frameInfo{heights: heights, length: int64(len(data)), hash: crypto.HashBytes(data)})
 			if segment.readTable() == nil {
 				_, _ = segment.readFrame(segment.frames[segment.findFrame(25)])
+				_, _ = segment.readOutline(n.LightClient)
 			}
 		}
-		_, _ = decodeFrame(data, frameInfo{heights: heights, hash: crypto.HashBytes(data)})
 	})
 }
 
@@ -217,7 +218,7 @@ func TestVerifyFindsAChangedLetterCase(t *testing.T) {
 			if changed[offset] ^= 'a' - 'A'; !bytes.EqualFold(changed, intact) {
 				continue
 			}
-			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, changed))
+			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, ReplaceObject, changed))
 			if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), name) {
 				t.Fatalf("another letter case at offset %d of %s gave %v", offset, name, err)
 			}

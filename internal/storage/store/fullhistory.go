@@ -9,6 +9,11 @@ type Archive interface {
 	ReadConfirm(height types.Height) (*types.Aggregate, error)
 }
 
+// PartialArchive is an Archive that can read a part of a height for less than the whole.
+type PartialArchive interface {
+	ReadHeader(height types.Height) (*types.Header, error)
+}
+
 // SetArchive makes FullHistory include the pruned heights.
 func (s *Store) SetArchive(archive Archive) {
 	s.mutex.Lock()
@@ -32,6 +37,19 @@ func (s *Store) GetFullHistory() FullHistory { return FullHistory{s} }
 // ReadCommit is Store.ReadCommit. Results is nil for a pruned height.
 func (h FullHistory) ReadCommit(height types.Height) (*Commit, error) {
 	return readLocalOrArchived(h.store, height, h.store.ReadCommit, Archive.ReadCommit)
+}
+
+// ReadHeader returns the header of height. For consecutive pruned heights it reads far less than ReadCommit.
+func (h FullHistory) ReadHeader(height types.Height) (*types.Header, error) {
+	archive, prunedHeight := h.store.getArchive()
+	if partial, isPartial := archive.(PartialArchive); isPartial && (Range{1, prunedHeight}).Contains(height) {
+		return partial.ReadHeader(height)
+	}
+	commit, err := h.ReadCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	return &commit.Header, nil
 }
 
 // ReadCommitted is Store.ReadCommitted.

@@ -98,8 +98,7 @@ Exit status 2: usage error, or the storage could not be read.`,
 	flags.Uint64Var(&fromHeight, "from-height", 0, "start at the newest archived snapshot below `HEIGHT` instead of the genesis")
 	flags.Uint64Var(&toHeight, "to-height", 0, "stop at `HEIGHT`, which the archive must reach")
 	flags.DurationVar(&maxAge, "max-age", 0, "fail if the last verified block is older than `DURATION`; 0 accepts any age (default without --to-height: an hour plus two segments)")
-	flags.StringVar(&settings.S3Endpoint, "s3-endpoint", "", "`URL` of the S3 service")
-	flags.StringVar(&settings.S3Region, "s3-region", "", "S3 `REGION` (default us-east-1)")
+	registerS3Flags(flags, "", &settings.S3Endpoint, &settings.S3Region)
 	flags.BoolVar(&isJSON, "json", false, "print the verdict as JSON")
 	requireFlags(command, "genesis")
 	return command
@@ -207,7 +206,7 @@ func restoreNode(ctx context.Context, source archive.Source, homeDirectory strin
 	if err != nil {
 		return archive.RestoreReport{}, errors.Join(err, blockStore.Close())
 	}
-	report, err := archive.Restore(ctx, source, blockStore, settings.Archive.RetainHeights, logger)
+	report, err := archive.Restore(ctx, source, blockStore, settings.Archive.GetRetainHeights(), logger)
 	if _, statErr := os.Stat(settings.AccountsFile); err == nil && errors.Is(statErr, fs.ErrNotExist) {
 		err = vfs.WriteAtomically(vfs.OS{}, settings.AccountsFile, func(writer io.Writer) error { return archive.CopyAccountsFile(ctx, source, writer) })
 	}

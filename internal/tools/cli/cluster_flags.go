@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ type clusterFlags struct {
 	parameters      []string
 	assets          []string
 	overrides       []string
+	archive         devnet.ArchiveOptions
 }
 
 func (f *clusterFlags) registerFlags(flags *pflag.FlagSet) {
@@ -31,6 +33,9 @@ func (f *clusterFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.referenceWindow, "reference-window", defaults.ReferenceWindow, "`HEIGHTS` for which a signed batch can execute")
 	flags.StringArrayVar(&f.parameters, "parameter", nil, "set any genesis parameter, as `NAME=INTEGER` (repeatable)")
 	registerAssetsFlag(flags, &f.assets)
+	flags.StringVar(&f.archive.Location, "archive", "", "give each firm the archive `LOCATION`/FIRM, a directory or s3://BUCKET/PREFIX, which its first validator writes")
+	registerS3Flags(flags, "", &f.archive.S3Endpoint, &f.archive.S3Region)
+	flags.Uint64Var(&f.archive.RetainHeights, "retain-heights", 0, "with --archive, prune after `HEIGHTS`, and scale the evidence age, segments and snapshots to that")
 	flags.StringArrayVar(&f.overrides, "set", nil, "set a key of every node's config.toml, as `KEY=VALUE` (repeatable)")
 }
 
@@ -39,6 +44,10 @@ func (f *clusterFlags) buildInitOptions() (options devnet.InitOptions, err error
 	options = devnet.InitOptions{BasePort: f.basePort, Overrides: f.overrides, Parameters: types.NewDefaultParameters()}
 	options.Parameters.BlockIntervalMs = uint64(max(0, f.blockInterval.Milliseconds()))
 	options.Parameters.EpochLength, options.Parameters.ReferenceWindow = types.EpochLength(f.epochLength), f.referenceWindow
+	if options.Archive = f.archive; f.archive.Location == "" && f.archive != (devnet.ArchiveOptions{}) {
+		return options, errors.New("--retain-heights, --s3-endpoint and --s3-region need --archive")
+	}
+	f.archive.ShortenEvidenceAge(&options.Parameters)
 	if err := applyParameterFlags(&options.Parameters, f.parameters); err != nil {
 		return options, err
 	}

@@ -80,15 +80,8 @@ func (f *devnetInitFlags) createDevnet(directory string) error {
 	if err != nil {
 		return newUsageError(err)
 	}
-	if len(options.Validators) <= maxStatementValidators && len(options.Hosts) == 0 {
-		options.Overrides = append([]string{"index.statements=true"}, options.Overrides...)
-	}
 	return devnet.Init(directory, options)
 }
-
-// maxStatementValidators bounds the local devnets whose validators serve statements without a follower.
-// Larger ones are for measurements, and keep the production default.
-const maxStatementValidators = 16
 
 // listChangedFlags returns the creation flags that the command line sets.
 func (f *devnetInitFlags) listChangedFlags() (names []string) {

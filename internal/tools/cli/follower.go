@@ -22,6 +22,7 @@ type followerSetup struct {
 	homeDirectory, genesisPath, accountsPath, nodeKeyPath string
 	firms, overrides                                      []string
 	basePort                                              uint16
+	archiveFlags                                          nodeArchiveFlags
 	// genesis is set by checkChainFiles.
 	genesis *types.Genesis
 }
@@ -46,6 +47,7 @@ the follow role of a firm that runs a validator.`,
 	command.Flags().StringSliceVar(&s.firms, "firms", nil, "`NAMES` of the firms to index (default: all)")
 	command.Flags().Uint16Var(&s.basePort, "base-port", 7400, "first of three loopback `PORT`s: peer, API and metrics")
 	command.Flags().StringArrayVar(&s.overrides, "set", nil, "set a key of config.toml, as `KEY=VALUE` (repeatable)")
+	s.archiveFlags.registerFlags(command.Flags())
 	requireFlags(command, "home", "genesis", "accounts-file")
 	return newCommandGroup("follower", "Set up a non-voting node for an auditor or a back office", command)
 }
@@ -75,7 +77,7 @@ func (s *followerSetup) createHome(command *cobra.Command) error {
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Node key: %s\nAPI:      %s\nOnce that key is an auditor key or has the follow role, run: zuvaro node --home %s\n",
 		crypto.NewEd25519PrivateKey(seed).GetPublicKey(), settings.API.ListenAddress, s.homeDirectory)
-	return nil
+	return printArchiveRole(command, s.homeDirectory)
 }
 
 // buildConfig checks every input, and returns the config and the node key.
@@ -96,7 +98,8 @@ func (s *followerSetup) buildConfig() (settings config.Config, seed crypto.Seed,
 	for offset, address := range []*string{&settings.Peer.ListenAddress, &settings.API.ListenAddress, &settings.Metrics.ListenAddress} {
 		*address = net.JoinHostPort("127.0.0.1", strconv.Itoa(int(s.basePort)+offset))
 	}
-	for _, override := range s.overrides {
+	overrides, err := s.archiveFlags.prependOverrides(s.overrides)
+	for _, override := range overrides {
 		err = errors.Join(err, settings.ApplyOverride(override))
 	}
 	return settings, seed, errors.Join(err, settings.Validate())

@@ -63,16 +63,27 @@ func newValidatorInitCommand() *cobra.Command {
 	var homeDirectory string
 	var overrides []string
 	var validator types.Validator
+	var archiveFlags nodeArchiveFlags
 	command := &cobra.Command{
-		Use:   "init --home DIR --name NAME --firm NAME --power N --address HOST:PORT",
+		Use:   "init --home DIR --name NAME --firm NAME --power N --address HOST:PORT --archive LOCATION --archive-writer NAME",
 		Short: "Create a validator's home directory, with new keys and " + validatorFileName,
 		Args:  cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error {
+			overrides, err := archiveFlags.prependOverrides(overrides)
+			if err = cmp.Or(err, founding.ValidateValidator(&validator)); err == nil && !config.IsLoopbackAddress(validator.Address) {
+				err = archiveFlags.requireChoice(overrides)
+			}
+			if err != nil {
+				return err
+			}
 			proof, err := founding.CreateHome(homeDirectory, &validator, overrides)
 			if err != nil {
 				return err
 			}
-			return writeValidatorFile(command, filepath.Join(homeDirectory, validatorFileName), &validatorFile{Validator: validator, OwnershipProof: proof})
+			if err := writeValidatorFile(command, filepath.Join(homeDirectory, validatorFileName), &validatorFile{Validator: validator, OwnershipProof: proof}); err != nil {
+				return err
+			}
+			return printArchiveRole(command, homeDirectory)
 		}),
 	}
 	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` to create")
@@ -81,6 +92,7 @@ func newValidatorInitCommand() *cobra.Command {
 	command.Flags().Uint64Var((*uint64)(&validator.Power), "power", 0, "its voting power")
 	command.Flags().StringVar(&validator.Address, "address", "", "`HOST:PORT` at which the other validators reach it")
 	command.Flags().StringArrayVar(&overrides, "set", nil, "set a key of config.toml, as `KEY=VALUE` (repeatable)")
+	archiveFlags.registerFlags(command.Flags())
 	requireFlags(command, "home", "name", "firm", "power", "address")
 	return command
 }

@@ -45,7 +45,8 @@ type InitOptions struct {
 	// BasePort is the first of three ports for each node; 0 selects a free range, or 7400 with Hosts.
 	BasePort int
 	// Seed derives every key, so equal options give equal genesis files; "" selects random keys.
-	Seed string
+	Seed    string
+	Archive ArchiveOptions
 	// Overrides are applied to every node's config.toml, as in config.Config.ApplyOverride.
 	Overrides []string
 }
@@ -124,8 +125,10 @@ func (f *founding) writeHome(member Node) error {
 	if err := os.MkdirAll(home, 0o700); err != nil {
 		return err
 	}
-	nodeConfig := config.NewDefault()
-	nodeConfig.Name, nodeConfig.ValidatorKeyFile = member.Name, "validator.key"
+	nodeConfig := config.NewValidatorDefault(member.Name)
+	if err := f.configureArchive(&nodeConfig, member); err != nil {
+		return err
+	}
 	nodeConfig.Peer.ListenAddress = getListenAddress(member.PeerAddress)
 	nodeConfig.API.ListenAddress = getListenAddress(member.APIAddress)
 	nodeConfig.Metrics.ListenAddress = getListenAddress(member.MetricsAddress)

@@ -29,7 +29,7 @@ func openGeneratedNode(t *testing.T, retainHeights uint64, getBatches func(*hist
 	generator, home, logger := historygen.New(historygen.Options{Parameters: parameters}), t.TempDir(), slog.New(slog.DiscardHandler)
 	settings := &config.Config{
 		GenesisFile: filepath.Join(home, "genesis.json"), AccountsFile: filepath.Join(home, "accounts.bin"), DataDirectory: filepath.Join(home, "data"),
-		Archive: archive.Settings{Location: filepath.Join(home, "archive"), SegmentHeights: 10, SnapshotIntervalHeights: 10, RetainHeights: retainHeights},
+		Archive: archive.Settings{Location: filepath.Join(home, "archive"), SegmentHeights: 10, SnapshotIntervalHeights: 10, RetainHeights: int64(retainHeights)},
 	}
 	chaintest.Must(0, errors.Join(os.WriteFile(settings.GenesisFile, verify.EncodeFile(generator.Genesis), 0o600), os.WriteFile(settings.AccountsFile, generator.AccountsFile, 0o600)))
 	log := chaintest.Must(store.Open(vfs.OS{}, settings.DataDirectory, store.Options{}))

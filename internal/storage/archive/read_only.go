@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// manifestPollInterval separates two reads of the manifest by a node that only reads, while no new segment is due. The next
+// segment is awaited at an interval that grows with its delay, up to the same value.
+const manifestPollInterval = time.Minute
+
+// loadManifestReadOnly is loadManifest for a node that leaves every repair to the writer.
+func (a *Archiver) loadManifestReadOnly(ctx context.Context) error {
+	a.isBranchChecked = false
+	manifest, err := a.readOwnManifest(ctx, a.chainID)
+	if errors.Is(err, ErrInvalid) {
+		a.setArchivedHeight(0)
+		return a.describeReadOnly(err)
+	}
+	if err != nil {
+		return err
+	}
+	a.setManifest(manifest)
+	a.manifestPollTime = time.Now()
+	a.tryMarkUnlistedSegments(ctx, manifest)
+	return nil
+}
+
+// pollManifest looks for the writer's additions, if that is due.
+func (a *Archiver) pollManifest(ctx context.Context) error {
+	if a.isWriter || !a.isBranchChecked { // checkBranch must be able to reach the height that it waits for.
+		return nil
+	}
+	dueHeight := a.manifest.getSegmentRange(a.manifest.LastHeight + 1).Last
+	if tip := a.Store.GetTip(); time.Since(a.manifestPollTime) < manifestPollInterval && (tip <= dueHeight || tip < a.nextPollHeight) {
+		return nil
+	} else if tip > dueHeight {
+		a.nextPollHeight = tip + (tip-dueHeight)/2
+	}
+	listedHeight := a.manifest.LastHeight
+	err := a.checkManifestUnchanged(ctx)
+	if a.manifestPollTime = time.Now(); a.manifest.LastHeight > listedHeight {
+		a.nextPollHeight = 0
+	}
+	if errors.Is(err, errManifestChanged) {
+		return a.refreshManifest(ctx)
+	}
+	return err
+}
+
+// ensureObject only checks the object, unless the node is the writer.
+func (a *Archiver) ensureObject(name string, check func() error, write func(WriteMode) error) error {
+	if a.isWriter {
+		return ensureObject(name, check, write)
+	}
+	err := check()
+	if errors.Is(err, ErrInvalid) {
+		return a.describeReadOnly(err)
+	}
+	return err
+}
+
+func (a *Archiver) describeReadOnly(err error) error {
+	return fmt.Errorf("%w; this node only reads the archive, which archive.writer %q or zuvaro archive repair writes", err, a.Settings.Writer)
+}

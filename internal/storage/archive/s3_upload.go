@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5" //nolint:gosec // A bucket with Object Lock requires a checksum, and every S3 service knows Content-MD5.
+	"encoding/base64"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"path"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const (
+	// s3PartBytes is the upload buffer. With the 10,000 parts of S3 it allows objects of 156 GiB.
+	s3PartBytes    = 16 << 20
+	s3WriteTimeout = 6 * time.Hour
+)
+
+// s3Upload sends an object in one request, or in parts if it exceeds s3PartBytes. The client's own streaming upload
+// omits If-None-Match from the request that completes it.
+type s3Upload struct {
+	ctx    context.Context
+	bucket *s3Bucket
+	key    string
+	buffer []byte
+	// uploadID is empty before the first part.
+	uploadID string
+	parts    []minio.CompletePart
+}
+
+func (b *s3Bucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, s3WriteTimeout)
+	defer cancel()
+	upload := &s3Upload{ctx: ctx, bucket: b, key: path.Join(b.prefix, name)}
+	err := writeContent(upload)
+	if err == nil && upload.uploadID != "" {
+		err = upload.sendPart()
+	}
+	if err == nil {
+		err = upload.completeObject(mode)
+	}
+	if err != nil && upload.uploadID != "" {
+		_ = b.client.AbortMultipartUpload(ctx, b.name, upload.key, upload.uploadID) // Remaining parts are no object.
+	}
+	return err
+}
+
+func (u *s3Upload) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		if len(u.buffer) == s3PartBytes {
+			if err := u.sendPart(); err != nil {
+				return 0, err
+			}
+		}
+		count := min(len(remaining), s3PartBytes-len(u.buffer))
+		u.buffer, remaining = append(u.buffer, remaining[:count]...), remaining[count:]
+	}
+	return len(data), nil
+}
+
+func (u *s3Upload) computeChecksum() string {
+	checksum := md5.Sum(u.buffer) //nolint:gosec // See the import.
+	return base64.StdEncoding.EncodeToString(checksum[:])
+}
+
+func (u *s3Upload) sendPart() (err error) {
+	client, bucketName := u.bucket.client, u.bucket.name
+	if u.uploadID == "" {
+		if u.uploadID, err = client.NewMultipartUpload(u.ctx, bucketName, u.key, minio.PutObjectOptions{}); err != nil {
+			return err
+		}
+	}
+	part, err := client.PutObjectPart(u.ctx, bucketName, u.key, u.uploadID, len(u.parts)+1, bytes.NewReader(u.buffer), int64(len(u.buffer)),
+		minio.PutObjectPartOptions{Md5Base64: u.computeChecksum()})
+	u.parts, u.buffer = append(u.parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag}), u.buffer[:0]
+	return err
+}
+
+// completeObject makes the object visible.
+func (u *s3Upload) completeObject(mode WriteMode) (err error) {
+	var options minio.PutObjectOptions
+	if mode == CreateObject {
+		options.SetMatchETagExcept("*")
+	}
+	client, bucketName := u.bucket.client, u.bucket.name
+	if u.uploadID == "" {
+		_, err = client.PutObject(u.ctx, bucketName, u.key, bytes.NewReader(u.buffer), int64(len(u.buffer)), u.computeChecksum(), "", options)
+	} else {
+		_, err = client.CompleteMultipartUpload(u.ctx, bucketName, u.key, u.uploadID, u.parts, options)
+	}
+	switch statusCode := minio.ToErrorResponse(err).StatusCode; {
+	case mode == CreateObject && statusCode == http.StatusPreconditionFailed:
+		return fmt.Errorf("%w: %w", fs.ErrExist, err)
+	case mode == CreateObject && statusCode == http.StatusNotImplemented: // The service has no conditional writes.
+		if _, statErr := client.StatObject(u.ctx, bucketName, u.key, minio.StatObjectOptions{}); statErr == nil {
+			return fs.ErrExist
+		} else if minio.ToErrorResponse(statErr).Code != minio.NoSuchKey {
+			return statErr
+		}
+		return u.completeObject(ReplaceObject)
+	}
+	return err
+}
