@@ -1,12 +1,22 @@
 package ledger
 
 import (
+	"sync"
+
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // lookupRunLength is the number of queries whose hashes and cache misses are taken together. An execution waits for at most one run.
 const lookupRunLength = 64
+
+// lookupBuffers would escape to the heap through the hash function.
+type lookupBuffers struct {
+	preimages [2 * lookupRunLength]types.Hash
+	digests   [lookupRunLength]types.Hash
+}
+
+var idleLookupBuffers = sync.Pool{New: func() any { return new(lookupBuffers) }}
 
 // FindReferences sets each of positions, which are zero, to that of the outcome that answers its query, if it is in the window.
 func (l *Ledger) FindReferences(positions []types.Position, firm types.FirmID, queries []types.ReferenceQuery) {
@@ -17,8 +27,9 @@ func (l *Ledger) FindReferences(positions []types.Position, firm types.FirmID, q
 }
 
 func (w *referenceWindow) findRows(positions []types.Position, protocol types.ProtocolVersion, firm types.FirmID, queries []types.ReferenceQuery) {
-	var preimages [2 * lookupRunLength]types.Hash
-	var digests [lookupRunLength]types.Hash
+	buffers := idleLookupBuffers.Get().(*lookupBuffers)
+	defer idleLookupBuffers.Put(buffers)
+	preimages, digests := &buffers.preimages, &buffers.digests
 	var extendedKeys [lookupRunLength]*windowKey
 	var tableHashes [lookupRunLength]uint64
 	var isPending [lookupRunLength]bool

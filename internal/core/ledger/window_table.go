@@ -55,7 +55,8 @@ func (t *windowTable) findBucket(hash uint64) (segment []windowBucket, index int
 func (t *windowTable) prefetchBuckets(hashes []uint64, oldestSequence uint32) {
 	var buckets [prefetchRowCount]*windowBucket
 	var loaded uint32
-	for run := range slices.Chunk(hashes, len(buckets)) {
+	for len(hashes) > 0 {
+		run := takePrefix(&hashes, min(len(hashes), len(buckets)))
 		for offset, hash := range run {
 			segment, index := t.findBucket(hash)
 			buckets[offset] = &segment[index]
