@@ -264,7 +264,7 @@ func (e *Execution) Finish() *Update {
 		e.results.GetRoot()
 		block := newHeightEntries(e.view.GetHeight(), e.references.entries)
 		update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
-		update.digests = e.ledger.digests.addBlock(e.view, e.references.entries, e.results)
+		update.digests, update.referenceEntries = e.ledger.addBlockDigests(e.view, e.references.entries, e.results)
 	}
 	var waitGroup sync.WaitGroup
 	if e.results.GetOutcomeCount() >= minWorkerChanges && getWorkerLimit() > 1 {

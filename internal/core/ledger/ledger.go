@@ -152,6 +152,7 @@ type Update struct {
 	readAccountCount int
 	heights          []heightEntries
 	digests          ReferenceDigests
+	referenceEntries ReferenceEntries
 }
 
 // GetRoots returns the roots after Apply(u, directory).

@@ -2,103 +2,168 @@ package ledger
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
+	"sync"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const (
-	// windowsPerShard makes a shard about an hour long with the default parameters. No vote changes the reference window.
-	windowsPerShard = 32
-	// instructionEndBit is set in the outcome index of the entry for the end of a posted group.
-	instructionEndBit = 1 << 31
-)
-
-// ReferenceDigests commit the state to every use of a reference from types.Protocol4 on, so that a firm's entries from any
+// ReferenceDigests commit the state to every use of a reference from types.Protocol4 on, so that a firm's reference log from any
 // source can be checked against a certified context. docs/formats.md defines them. They are immutable.
 type ReferenceDigests struct {
 	// FirstHeight is the lowest height that they cover, or 0 before any block of types.Protocol4.
 	FirstHeight types.Height
+	// LegacyFirmCount is the number of firms that can have used a reference below FirstHeight.
+	LegacyFirmCount int
 	// Firms is indexed by types.FirmID, and ends at the last firm with an entry.
-	Firms []FirmDigest
+	Firms []referencelog.Digest
 }
 
-// FirmDigest covers the entries of one firm. A hash of nothing is zero.
-type FirmDigest struct {
-	// Sealed chains the hashes of the completed shards that have an entry.
-	Sealed types.Hash
-	// Open chains the entries of each height of the current shard.
-	Open types.Hash
-}
-
-// GetShardLength returns the number of heights in a shard. A shard ends at each multiple of it.
-func GetShardLength(parameters *types.Parameters) types.Height {
-	return types.Height(windowsPerShard * parameters.ReferenceWindow)
+// GetDigest returns the digest of the log of firm.
+func (d ReferenceDigests) GetDigest(firm types.FirmID) referencelog.Digest {
+	if int(firm) >= len(d.Firms) {
+		return referencelog.Digest{}
+	}
+	return d.Firms[firm]
 }
 
 // GetReferenceDigests returns the digests of the committed blocks.
 func (l *Ledger) GetReferenceDigests() ReferenceDigests { return l.digests }
 
-// addBlock returns the digests after the block of view, which added windowEntries and has results.
-func (d ReferenceDigests) addBlock(view *schedule.View, windowEntries entryList, results *Results) ReferenceDigests {
+// ReferenceEntries holds the entries of one block. It is indexed by types.FirmID, and ends at the last firm with an entry.
+type ReferenceEntries [][]referencelog.Entry
+
+// GetEntries returns the entries of firm.
+func (e ReferenceEntries) GetEntries(firm types.FirmID) []referencelog.Entry {
+	if int(firm) >= len(e) {
+		return nil
+	}
+	return e[firm]
+}
+
+// getList returns the list of firm, which the caller extends.
+func (e *ReferenceEntries) getList(firm types.FirmID) *[]referencelog.Entry {
+	for int(firm) >= len(*e) {
+		*e = append(*e, nil)
+	}
+	return &(*e)[firm]
+}
+
+// GetReferenceChanges returns the entries of the block, or nil before types.Protocol4, and the digests after it.
+func (u *Update) GetReferenceChanges() (ReferenceEntries, ReferenceDigests) {
+	return u.referenceEntries, u.digests
+}
+
+// logBuffers hold the encoded entries of one firm while they are hashed.
+var logBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// addBlockDigests returns the digests after the block of view, which added windowEntries and has results, and the entries of that block.
+func (l *Ledger) addBlockDigests(view *schedule.View, windowEntries entryList, results *Results) (ReferenceDigests, ReferenceEntries) {
+	digests, height := l.digests, view.GetHeight()
 	if view.Protocol < types.Protocol4 {
-		return d
+		return digests, nil
 	}
-	height := view.GetHeight()
-	if d.Firms = slices.Clone(d.Firms); d.FirstHeight == 0 {
-		d.FirstHeight = height
+	if digests.FirstHeight == 0 && height > 1 {
+		digests.LegacyFirmCount = len(l.directory.Firms)
 	}
-	for firm, entries := range listShardEntries(windowEntries, results) {
-		if firm == len(d.Firms) {
-			d.Firms = append(d.Firms, FirmDigest{})
-		}
-		if len(entries) > 0 {
-			d.Firms[firm].Open = extendDigest("zuvaro/reference-entries/v1", d.Firms[firm].Open, height, crypto.HashBytes(entries))
-		}
+	if digests.FirstHeight == 0 {
+		digests.FirstHeight = height
 	}
-	if height%GetShardLength(&view.Parameters) == 0 {
-		for firm, digest := range d.Firms {
-			if !digest.Open.IsZero() {
-				d.Firms[firm] = FirmDigest{Sealed: extendDigest("zuvaro/reference-shards/v1", digest.Sealed, height, digest.Open)}
-			}
-		}
+	entries := convertWindowEntries(windowEntries, results)
+	if len(entries) == 0 {
+		return digests, nil
 	}
-	return d
+	digests.Firms = slices.Concat(digests.Firms, make([]referencelog.Digest, max(len(entries)-len(digests.Firms), 0)))
+	buffer := logBuffers.Get().(*[]byte)
+	defer logBuffers.Put(buffer)
+	for firm, list := range entries {
+		*buffer, digests.Firms[firm] = digests.Firms[firm].AppendEntries((*buffer)[:0], referencelog.ID{Firm: types.FirmID(firm)}, height, list)
+	}
+	return digests, entries
 }
 
-func extendDigest(tag string, digest types.Hash, height types.Height, added types.Hash) types.Hash {
-	return crypto.HashTagged(tag, append(binary.BigEndian.AppendUint64(digest[:], uint64(height)), added[:]...))
-}
+func (k *windowKey) getFirm() types.FirmID { return types.FirmID(binary.BigEndian.Uint16(k[:])) }
 
-// shardEntries holds the concatenated entries of one block, by firm.
-type shardEntries [][]byte
-
-func (s *shardEntries) addEntry(key *windowKey, outcomeIndex uint32) {
-	firm := int(binary.BigEndian.Uint16(key[:]))
-	for firm >= len(*s) {
-		*s = append(*s, nil)
+func (k *windowKey) getLogEntry(outcomeIndex uint32) referencelog.Entry {
+	const tagShift = 16 - referencelog.TagBits
+	return referencelog.Entry{
+		Fingerprint: binary.BigEndian.Uint64(k[:]) << 16 >> (64 - referencelog.FingerprintBits), Index: outcomeIndex,
+		Spelling: binary.BigEndian.Uint16(k[spellingOffset:]) >> tagShift, Terms: binary.BigEndian.Uint16(k[termsOffset:]) >> tagShift,
 	}
-	entries := append(append((*s)[firm], key[2:spellingOffset+2]...), key[termsOffset:termsOffset+2]...)
-	(*s)[firm] = binary.BigEndian.AppendUint32(entries, outcomeIndex)
 }
 
-func listShardEntries(windowEntries entryList, results *Results) (entries shardEntries) {
+// convertWindowEntries returns what ListReferenceEntries does for all firms, without hashing any row again.
+func convertWindowEntries(windowEntries entryList, results *Results) (entries ReferenceEntries) {
+	var counts []int
 	for entry := 1; entry < windowEntries.getCount(); entry++ { // Entry 0 is the protocol marker.
 		if key := windowEntries.getKey(entry); !key.isBatchKey() {
-			entries.addEntry(key, windowEntries.getOutcomeIndex(entry))
+			for int(key.getFirm()) >= len(counts) {
+				counts = append(counts, 0)
+			}
+			counts[key.getFirm()]++
 		}
 	}
-	for _, index := range slices.Sorted(maps.Keys(results.effects)) {
-		if row := results.effects[index]; row.Kind == types.TransferOutcome && row.GroupIndex == 0 {
-			query := types.ReferenceQuery{Reference: row.Transfer.Reference, Terms: types.ActionTerms}
-			entries.addEntry(new(getRowKey(types.Protocol4, row.Firm, query)), instructionEndBit|uint32(index))
+	for _, count := range counts {
+		entries = append(entries, make([]referencelog.Entry, 0, count))
+	}
+	for entry := 1; entry < windowEntries.getCount(); entry++ {
+		if key, index := windowEntries.getKey(entry), windowEntries.getOutcomeIndex(entry); !key.isBatchKey() && results.statuses[index].UsesReference() {
+			entries[key.getFirm()] = append(entries[key.getFirm()], key.getLogEntry(index))
 		}
+	}
+	results.addEndEntries(&entries, func(types.FirmID) bool { return true })
+	return entries
+}
+
+// AppendQueryEntries appends the entries that the row of query would have at outcomeIndex: that of its folded form, and that of its
+// extended spelling if it has one.
+func AppendQueryEntries(entries []referencelog.Entry, firm types.FirmID, query types.ReferenceQuery, outcomeIndex int) []referencelog.Entry {
+	key := getRowKey(types.Protocol4, firm, query)
+	entries = append(entries, key.getLogEntry(uint32(outcomeIndex)))
+	if extendedKey := findExtendedKey(types.Protocol4, firm, query); extendedKey != nil {
+		entries = append(entries, extendedKey.getLogEntry(uint32(outcomeIndex)))
 	}
 	return entries
+}
+
+// ListReferenceEntries returns the block's entries in the logs of the selected firms. isLegacy says that it is below
+// ReferenceDigests.FirstHeight. Each row of a posted group then has entries, because a pending post of Protocol1 has none for its rows.
+func (r *Results) ListReferenceEntries(isSelected func(types.FirmID) bool, isLegacy bool) (entries ReferenceEntries) {
+	addEntries := func(firm types.FirmID, query types.ReferenceQuery, index int) {
+		list := entries.getList(firm)
+		*list = AppendQueryEntries(*list, firm, query, index)
+	}
+	for index, outcome := range r.GetFirmOutcomes(isSelected) {
+		isEffect := r.effects[index] != nil
+		if !outcome.Status.UsesReference() || (isEffect && (!isLegacy || outcome.Kind != types.TransferOutcome)) {
+			continue
+		}
+		addEntries(outcome.Firm, outcome.GetReferenceQuery(), index)
+		if outcome.Action == nil || !(outcome.Status == types.StatusPending || (outcome.Status == types.StatusSettled && !isLegacy)) {
+			continue
+		}
+		for row, transfer := range action.ListPostedTransfers(&r.batches[r.findBatch(index)].BatchBody) {
+			if outcome.Status == types.StatusPending {
+				row = -1
+			}
+			addEntries(outcome.Firm, transfer.GetReferenceQuery(), index+1+row)
+		}
+	}
+	r.addEndEntries(&entries, isSelected)
+	return entries
+}
+
+func (r *Results) addEndEntries(entries *ReferenceEntries, isSelected func(types.FirmID) bool) {
+	for index, row := range r.GetResolutions() {
+		if isSelected(row.Firm) {
+			key, list := getRowKey(types.Protocol4, row.Firm, types.ReferenceQuery{Reference: row.Transfer.Reference, Terms: types.ActionTerms}), entries.getList(row.Firm)
+			*list = append(*list, key.getLogEntry(uint32(index)).MarkAsEnd())
+		}
+	}
 }
 
 // appendTo appends nothing for a directory before types.Protocol4.
@@ -106,16 +171,15 @@ func (d ReferenceDigests) appendTo(buffer []byte, directory *Directory) []byte {
 	if directory.Protocol < types.Protocol4 {
 		return buffer
 	}
-	return codec.AppendList(binary.BigEndian.AppendUint64(buffer, uint64(d.FirstHeight)), d.Firms, func(digest *FirmDigest, buffer []byte) []byte {
-		return append(append(buffer, digest.Sealed[:]...), digest.Open[:]...)
-	})
+	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(buffer, uint64(d.FirstHeight)), uint16(d.LegacyFirmCount))
+	return codec.AppendList(buffer, d.Firms, (*referencelog.Digest).AppendTo)
 }
 
 func readReferenceDigests(reader *codec.Reader, directory *Directory) ReferenceDigests {
 	if directory.Protocol < types.Protocol4 {
 		return ReferenceDigests{}
 	}
-	return ReferenceDigests{FirstHeight: types.ReadHeight(reader), Firms: codec.ReadList(reader, maxFirms, func(reader *codec.Reader) FirmDigest {
-		return FirmDigest{Sealed: types.ReadHash(reader), Open: types.ReadHash(reader)}
-	})}
+	return ReferenceDigests{
+		FirstHeight: types.ReadHeight(reader), LegacyFirmCount: int(reader.ReadUint16()), Firms: codec.ReadList(reader, maxFirms, referencelog.ReadDigest),
+	}
 }

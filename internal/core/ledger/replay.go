@@ -47,7 +47,7 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 	if execution.directory != r.ledger.directory {
 		execution.directory.seal()
 	}
-	r.ledger.digests = r.ledger.digests.addBlock(execution.view, r.entries, results)
+	r.ledger.digests, _ = r.ledger.addBlockDigests(execution.view, r.entries, results)
 	if hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory) {
 		r.entries = r.entries[:0]
 	}

@@ -1,0 +1,280 @@
+package referencetable
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// Once the reads of probeKeyCount keys take minDiskReadTime each, the table is not in the page cache, and a lookup continues
+	// with up to maxDiskReaders goroutines, so that their reads overlap.
+	probeKeyCount   = 2
+	minDiskReadTime = 40 * time.Microsecond
+	maxDiskReaders  = 16
+	// maxCandidates bounds the outcomes that one query makes the node read.
+	maxCandidates = 64
+)
+
+// logView is the state of a complete log, with the pages that its recent set has for some keys.
+type logView struct {
+	log *firmLog
+	logState
+	pages []int64
+}
+
+// firmView has everything that must be searched for the uses up to coveredHeight.
+type firmView struct {
+	logs            []logView
+	usesFormerIndex bool
+	coveredHeight   types.Height
+}
+
+// addLog adds log if it is complete, and then returns its height.
+func (v *firmView) addLog(log *firmLog, keys []uint64) (_ types.Height, isComplete bool) {
+	if log == nil {
+		return 0, false
+	}
+	log.mutex.RLock()
+	defer log.mutex.RUnlock()
+	if !log.isComplete() {
+		return 0, false
+	}
+	view := logView{log: log, logState: log.logState}
+	for _, key := range keys {
+		view.pages = log.recent.findPages(view.pages, key)
+	}
+	v.logs = append(v.logs, view)
+	return log.head.height, true
+}
+
+func (t *Tables) viewFirm(firm types.FirmID, keys []uint64) (view firmView) {
+	tip, logs := t.getTip(), t.logs.Load().getFirm(firm)
+	if tip.hasLegacyLog(firm) {
+		var isBridged bool
+		if bridge := logs.bridge; bridge != nil && t.getFormerHeight(firm) >= bridge.baseHeight {
+			view.coveredHeight, isBridged = view.addLog(bridge, keys)
+		}
+		if view.usesFormerIndex = isBridged; !isBridged {
+			view.coveredHeight, _ = view.addLog(logs.legacy, keys)
+		}
+	}
+	if tip.digests.FirstHeight == 0 {
+		return view
+	}
+	height, _ := view.addLog(logs.current, keys)
+	if !tip.hasLegacyLog(firm) || view.coveredHeight+1 == tip.digests.FirstHeight {
+		view.coveredHeight = height
+	}
+	return view
+}
+
+// candidate is an outcome whose entry matches a query. It is a duplicate unless bits have collided.
+type candidate struct {
+	types.Position
+	// isSpellingEqual says that the reference is probably identical. Otherwise the terms are probably equal.
+	isSpellingEqual bool
+}
+
+// compareCandidates puts the identical reference first, because Protocol1 executed lookalikes with the same terms.
+func compareCandidates(left, right candidate) int {
+	if left.isSpellingEqual == right.isSpellingEqual {
+		return left.Compare(right.Position)
+	} else if left.isSpellingEqual {
+		return -1
+	}
+	return 1
+}
+
+// Candidates are the probable uses for some queries, which ConfirmUses decides.
+type Candidates struct {
+	// CoveredHeight is that up to which they include every use.
+	CoveredHeight types.Height
+
+	firm    types.FirmID
+	queries []types.ReferenceQuery
+	// isForEnds selects the ends of posted groups instead of the uses.
+	isForEnds bool
+	// byQuery has an ordered list for the index of each query with a candidate. A list longer than maxCandidates is incomplete.
+	byQuery map[int][]candidate
+}
+
+// GetCount returns the number of outcomes that ConfirmUses may read.
+func (c *Candidates) GetCount() (count int) {
+	for _, list := range c.byQuery {
+		count += len(list)
+	}
+	return count
+}
+
+func (c *Candidates) addCandidate(queryIndex int, added candidate) {
+	list := c.byQuery[queryIndex]
+	if index, isKnown := slices.BinarySearchFunc(list, added, compareCandidates); !isKnown && index <= maxCandidates {
+		c.byQuery[queryIndex] = slices.Insert(list[:min(len(list), maxCandidates)], index, added)
+	}
+}
+
+// FindCandidates examines every entry that matches one of the firm's queries. It reads no block.
+func (t *Tables) FindCandidates(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (*Candidates, error) {
+	return t.findCandidates(ctx, &Candidates{firm: firm, queries: queries})
+}
+
+func (t *Tables) findCandidates(ctx context.Context, found *Candidates) (*Candidates, error) {
+	if !t.IndexesFirm(found.firm) {
+		return nil, fmt.Errorf("firm %d: %w", found.firm, ErrFirmNotIndexed)
+	}
+	// The Index of a probe is that of its query.
+	probes := make([]referencelog.Entry, 0, len(found.queries))
+	for index, query := range found.queries {
+		probes = ledger.AppendQueryEntries(probes, found.firm, query, index)
+	}
+	return found, t.searchFirm(ctx, found, probes)
+}
+
+func (t *Tables) searchFirm(ctx context.Context, found *Candidates, probes []referencelog.Entry) error {
+	keys := make([]uint64, len(probes))
+	for index := range probes {
+		keys[index] = getKey(&probes[index])
+	}
+	for {
+		view := t.viewFirm(found.firm, keys)
+		found.CoveredHeight, found.byQuery = view.coveredHeight, map[int][]candidate{}
+		err := t.searchView(ctx, &view, found, probes, keys)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return cmp.Or(ctx.Err(), err)
+		case !t.isOutdated(found.firm, &view):
+			t.wakeWorkers()
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+}
+
+// isOutdated reports whether a part of view has been replaced, which explains a failed read.
+func (t *Tables) isOutdated(firm types.FirmID, view *firmView) bool {
+	return (view.usesFormerIndex && t.getFormerHeight(firm) == 0) || slices.ContainsFunc(view.logs, func(viewed logView) bool {
+		state := viewed.log.getState()
+		return !slices.Equal(state.tables, viewed.tables) || state.resetCount != viewed.resetCount
+	})
+}
+
+func (t *Tables) searchView(ctx context.Context, view *firmView, found *Candidates, probes []referencelog.Entry, keys []uint64) error {
+	for index := range view.logs {
+		viewed := &view.logs[index]
+		for _, searched := range viewed.tables {
+			pages, err := t.files.searchTable(ctx, searched, keys)
+			if err != nil {
+				return err
+			}
+			viewed.pages = append(viewed.pages, pages...)
+		}
+		if err := viewed.searchPages(ctx, found, probes); err != nil {
+			return err
+		}
+		// The pages that the keys name would hold other entries now.
+		if viewed.log.getState().resetCount != viewed.resetCount {
+			return errOtherBranch
+		}
+	}
+	if view.usesFormerIndex {
+		return t.searchFormerIndex(ctx, found)
+	}
+	return nil
+}
+
+func (t *Tables) searchFormerIndex(ctx context.Context, found *Candidates) (err error) {
+	positions := make([]types.Position, 1)
+	if found.isForEnds {
+		positions[0], err = t.config.FormerIndex.FindResolution(found.firm, found.queries[0].Reference)
+	} else {
+		positions, err = t.config.FormerIndex.FindReferences(ctx, found.firm, found.queries)
+	}
+	for index, position := range positions {
+		if position.Height != 0 {
+			found.addCandidate(index, candidate{Position: position, isSpellingEqual: true})
+		}
+	}
+	return err
+}
+
+// searchTable returns the pages that t has for any of keys.
+func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (pages []int64, err error) {
+	file, err := d.openTable(t)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseTable(t, file)
+	searchKeys := func(pages []int64, keys []uint64, buffer []byte) (_ []int64, err error) {
+		for index := 0; index < len(keys) && err == nil; index++ {
+			pages, err = t.findPages(pages, file, keys[index], buffer)
+		}
+		return pages, cmp.Or(err, ctx.Err())
+	}
+	buffer := make([]byte, lookupBlockCount*blockSize+wordPadding)
+	for count, isCached := probeKeyCount, true; isCached && len(keys) > 0; count = min(2*count, 64) {
+		chunk, start := keys[:min(count, len(keys))], time.Now()
+		if pages, err = searchKeys(pages, chunk, buffer); err != nil {
+			return nil, err
+		}
+		keys, isCached = keys[len(chunk):], time.Since(start) < time.Duration(len(chunk))*minDiskReadTime/2
+	}
+	if len(keys) == 0 {
+		return pages, nil
+	}
+	var readers errgroup.Group
+	chunks := slices.Collect(slices.Chunk(keys, (len(keys)-1)/maxDiskReaders+1))
+	results := make([][]int64, len(chunks))
+	for index, chunk := range chunks {
+		readers.Go(func() (err error) {
+			results[index], err = searchKeys(nil, chunk, make([]byte, len(buffer)))
+			return err
+		})
+	}
+	err = readers.Wait()
+	return append(pages, slices.Concat(results...)...), err
+}
+
+// searchPages reads each of v.pages once, and compares its entries with probes.
+func (v *logView) searchPages(ctx context.Context, found *Candidates, probes []referencelog.Entry) (err error) {
+	if len(v.pages) == 0 {
+		return nil
+	}
+	const filterBits = 1 << 15
+	var filter [filterBits / 64]uint64
+	probesByFingerprint := make(map[uint64][]referencelog.Entry, len(probes))
+	for _, probe := range probes {
+		filter[probe.Fingerprint%filterBits/64] |= 1 << (probe.Fingerprint % 64)
+		probesByFingerprint[probe.Fingerprint] = append(probesByFingerprint[probe.Fingerprint], probe)
+	}
+	var buffer []byte
+	var entries []referencelog.Entry
+	searchFragment := func(fragment referencelog.Fragment) {
+		entries = fragment.AppendEntries(entries[:0])
+		for _, entry := range entries {
+			if filter[entry.Fingerprint%filterBits/64]>>(entry.Fingerprint%64)&1 == 0 || entry.IsEnd() != found.isForEnds {
+				continue
+			}
+			for _, probe := range probesByFingerprint[entry.Fingerprint] {
+				isSpellingEqual := entry.Spelling == probe.Spelling
+				if isSpellingEqual || (entry.Terms == probe.Terms && found.queries[probe.Index].Terms != 0) {
+					found.addCandidate(int(probe.Index), candidate{types.Position{Height: fragment.Height, Index: entry.GetIndex()}, isSpellingEqual})
+				}
+			}
+		}
+	}
+	slices.Sort(v.pages)
+	for _, page := range slices.Compact(v.pages) {
+		if buffer, err = v.log.readPages(buffer, pageRange{page, page + 1}, v.head.Digest, searchFragment); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return nil
+}

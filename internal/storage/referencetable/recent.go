@@ -1,0 +1,70 @@
+package referencetable
+
+import (
+	"math/bits"
+	"math/rand/v2"
+)
+
+const (
+	// pageOffsetBits follow the key in a packed pair, which counts pages from the start of a range.
+	pageOffsetBits = 64 - keyBits
+	pageOffsetMask = 1<<pageOffsetBits - 1
+	minSlotCount   = 16
+)
+
+// slotMultiplier is secret, so that no firm can choose references whose slots collide.
+var slotMultiplier = rand.Uint64() | 1
+
+// recentSet indexes the pages from firstPage to the head of a log in memory. It is a hash table with linear probing,
+// in which a slot is zero or a packed pair whose page offset counts from 1.
+type recentSet struct {
+	firstPage int64
+	slots     []uint64
+	count     int
+}
+
+func newRecentSet(firstPage int64) *recentSet {
+	return &recentSet{firstPage: firstPage, slots: make([]uint64, minSlotCount)}
+}
+
+func (s *recentSet) getHomeSlot(key uint64) uint64 {
+	hash := key * slotMultiplier
+	slot, _ := bits.Mul64((hash^hash>>32)*slotMultiplier, uint64(len(s.slots)))
+	return slot
+}
+
+// addPairs adds packed pairs whose page offsets count from 0 at firstPage.
+func (s *recentSet) addPairs(packedPairs []uint64, firstPage int64) {
+	if neededCount := (s.count + len(packedPairs)) * 4 / 3; neededCount >= len(s.slots) {
+		previous := s.slots
+		s.slots, s.count = make([]uint64, 1<<bits.Len(uint(neededCount))), 0
+		for _, value := range previous {
+			if value != 0 {
+				s.insertValue(value)
+			}
+		}
+	}
+	for _, packed := range packedPairs {
+		s.insertValue(packed + uint64(firstPage-s.firstPage) + 1)
+	}
+}
+
+func (s *recentSet) insertValue(value uint64) {
+	for slot, mask := s.getHomeSlot(value>>pageOffsetBits), uint64(len(s.slots)-1); s.slots[slot] != value; slot = (slot + 1) & mask {
+		if s.slots[slot] == 0 {
+			s.slots[slot] = value
+			s.count++
+			return
+		}
+	}
+}
+
+// findPages appends the pages that have key.
+func (s *recentSet) findPages(pages []int64, key uint64) []int64 {
+	for slot, mask := s.getHomeSlot(key), uint64(len(s.slots)-1); s.slots[slot] != 0; slot = (slot + 1) & mask {
+		if value := s.slots[slot]; value>>pageOffsetBits == key {
+			pages = append(pages, s.firstPage+int64(value&pageOffsetMask)-1)
+		}
+	}
+	return pages
+}
