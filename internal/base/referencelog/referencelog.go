@@ -18,9 +18,10 @@ const (
 	PageSize = 16 << 10
 	// ShardSize is the unit of transfer and of archiving. A shard is sealed once the log extends beyond it.
 	ShardSize = 1 << 20
-	// FingerprintBits and TagBits are the widths of the fields of an Entry.
+	// FingerprintBits is the width of Entry.Fingerprint.
 	FingerprintBits = 47
-	TagBits         = 12
+	// TagBits is the width of Entry.Spelling and of Entry.Terms.
+	TagBits = 12
 	// EntrySize is the size of an entry whose index follows that of the previous one.
 	EntrySize = 9
 

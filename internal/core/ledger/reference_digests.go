@@ -143,7 +143,7 @@ func (r *Results) ListReferenceEntries(isSelected func(types.FirmID) bool, isLeg
 			continue
 		}
 		addEntries(outcome.Firm, outcome.GetReferenceQuery(), index)
-		if outcome.Action == nil || !(outcome.Status == types.StatusPending || (outcome.Status == types.StatusSettled && !isLegacy)) {
+		if hasRows := outcome.Status == types.StatusPending || (outcome.Status == types.StatusSettled && !isLegacy); outcome.Action == nil || !hasRows {
 			continue
 		}
 		for row, transfer := range action.ListPostedTransfers(&r.batches[r.findBatch(index)].BatchBody) {
