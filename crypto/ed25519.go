@@ -75,7 +75,11 @@ func (k *Ed25519PrivateKey) String() string {
 
 // Verify checks signature under the ZIP-215 rules, and fails if the key has small order.
 func (k Ed25519PublicKey) Verify(message []byte, signature Ed25519Signature) bool {
-	return keyCache.VerifyWithOptions(k[:], message, signature[:], verifyOptions)
+	return registry.verifyCheck(&Ed25519Check{Key: k, Message: message, Signature: signature})
+}
+
+func (c *Ed25519Check) verifyWithoutTable() bool {
+	return keyCache.VerifyWithOptions(c.Key[:], c.Message, c.Signature[:], verifyOptions)
 }
 
 // HasSmallOrder reports whether the key is one of the eight points for which signing needs no secret.

@@ -47,9 +47,14 @@ type signatureTerm struct {
 	response  [scalar.ScalarSize]byte
 }
 
-// VerifyEd25519Batch returns the ascending indexes of the checks that Verify refuses, or nil. It tests a randomly
-// weighted sum of their equations, in which each key occurs once; see journal/signatures.md.
+// VerifyEd25519Batch returns the ascending indexes of the checks that Verify refuses, or nil.
 func VerifyEd25519Batch(checks []Ed25519Check) (invalidIndexes []int) {
+	return registry.verifyChecks(checks)
+}
+
+// verifyWeightedSums is VerifyEd25519Batch for keys without a table. It tests a randomly weighted sum of the equations,
+// in which each key occurs once; see journal/signatures.md.
+func verifyWeightedSums(checks []Ed25519Check) (invalidIndexes []int) {
 	terms, invalidIndexes := decodeTerms(checks)
 	if len(terms) > retryChunkSize && isSumValid(terms) {
 		return invalidIndexes
@@ -59,7 +64,7 @@ func VerifyEd25519Batch(checks []Ed25519Check) (invalidIndexes []int) {
 			continue
 		}
 		for index := range chunk {
-			if check := &checks[chunk[index].checkIndex]; !check.Key.Verify(check.Message, check.Signature) {
+			if !checks[chunk[index].checkIndex].verifyWithoutTable() {
 				invalidIndexes = append(invalidIndexes, chunk[index].checkIndex)
 			}
 		}

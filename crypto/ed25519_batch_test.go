@@ -2,6 +2,7 @@ package crypto
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -36,6 +37,7 @@ func TestSumOfValidSignaturesIsValid(t *testing.T) {
 func TestBatchVerificationEqualsSingleVerification(t *testing.T) {
 	random, smallOrderEncodings := rand.New(rand.NewPCG(1, 2)), listSmallOrderEncodings(t)
 	validChecks := newValidChecks(900, 5)
+	registries := newRegistries(validChecks[:4]) // The fifth key has no table.
 	corruptions := []func(*Ed25519Check){
 		func(check *Ed25519Check) { check.Signature[random.IntN(64)] ^= 1 << random.IntN(8) },
 		func(check *Ed25519Check) { check.Signature[63] |= 0x80 },
@@ -55,12 +57,14 @@ func TestBatchVerificationEqualsSingleVerification(t *testing.T) {
 			}
 			var expectedIndexes []int
 			for index, check := range checks {
-				if !check.Key.Verify(check.Message, check.Signature) {
+				if !check.verifyWithoutTable() {
 					expectedIndexes = append(expectedIndexes, index)
 				}
 			}
-			if invalidIndexes := VerifyEd25519Batch(checks); !slices.Equal(invalidIndexes, expectedIndexes) {
-				t.Errorf("%d checks: invalid indexes are %v, expected %v", checkCount, invalidIndexes, expectedIndexes)
+			for name, registry := range registries {
+				if invalidIndexes := registry.verifyChecks(checks); !slices.Equal(invalidIndexes, expectedIndexes) {
+					t.Errorf("%s, %d checks: invalid indexes are %v, expected %v", name, checkCount, invalidIndexes, expectedIndexes)
+				}
 			}
 		}
 	}
@@ -84,18 +88,26 @@ func TestBatchVerificationRefusesErrorsThatCancel(t *testing.T) {
 }
 
 func BenchmarkVerifyEd25519Batch(b *testing.B) {
-	for _, size := range []struct{ checkCount, invalidCount int }{{1, 0}, {8, 0}, {45, 0}, {256, 0}, {2048, 0}, {8192, 0}, {2048, 1}, {2048, 2048}, {8192, 8192}} {
-		b.Run(fmt.Sprintf("signatures=%d/invalid=%d", size.checkCount, size.invalidCount), func(b *testing.B) {
-			checks := newValidChecks(size.checkCount, 40)
-			for index := range size.invalidCount {
-				checks[index].Message = nil
-			}
-			for b.Loop() {
-				if invalidIndexes := VerifyEd25519Batch(checks); len(invalidIndexes) != size.invalidCount {
-					b.Fatalf("%d signatures are refused", len(invalidIndexes))
+	const keyCount, checkCount = 240, 4096
+	valid := newValidChecks(checkCount, keyCount)
+	invalid, registries := slices.Clone(valid), newRegistries(valid[:keyCount])
+	for index := range invalid {
+		invalid[index].Message = make([]byte, len(valid[index].Message))
+	}
+	for _, name := range slices.Sorted(maps.Keys(registries)) {
+		for _, size := range []struct{ checkCount, invalidCount int }{{1, 0}, {2, 0}, {8, 0}, {32, 0}, {256, 0}, {4096, 0}, {256, 256}} {
+			b.Run(fmt.Sprintf("%s/signatures=%d/invalid=%d", name, size.checkCount, size.invalidCount), func(b *testing.B) {
+				checks := valid
+				if size.invalidCount > 0 {
+					checks = invalid
 				}
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size.checkCount), "ns/signature")
-		})
+				for first := 0; b.Loop(); first = (first + size.checkCount) % checkCount {
+					if invalidIndexes := registries[name].verifyChecks(checks[first:][:size.checkCount]); len(invalidIndexes) != size.invalidCount {
+						b.Fatalf("%d signatures are refused", len(invalidIndexes))
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*size.checkCount), "ns/signature")
+			})
+		}
 	}
 }

@@ -62,6 +62,11 @@ func requireEd25519Verdict(t *testing.T, check Ed25519Check, expectedIsValid boo
 	if check.Key.Verify(check.Message, check.Signature) != expectedIsValid {
 		t.Errorf("key %s, signature %x: Verify is not %v", check.Key, check.Signature, expectedIsValid)
 	}
+	for name, registry := range newRegistries([]Ed25519Check{check}) {
+		if registry.verifyCheck(&check) != expectedIsValid {
+			t.Errorf("key %s, signature %x: the verdict with %s is not %v", check.Key, check.Signature, name, expectedIsValid)
+		}
+	}
 	key := NewEd25519PrivateKey(Seed{1})
 	for _, validCount := range []int{0, 3, 100} {
 		checks := append(slices.Repeat([]Ed25519Check{{Key: key.GetPublicKey(), Signature: key.Sign(nil)}}, validCount), check)

@@ -1,0 +1,87 @@
+package crypto
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ed25519table"
+)
+
+func listKeys(checks []Ed25519Check) (keys []Ed25519PublicKey) {
+	for _, check := range checks {
+		keys = append(keys, check.Key)
+	}
+	return keys
+}
+
+// newRegistries returns a registry without keys, and one for each path with tables for the keys of checks.
+func newRegistries(checks []Ed25519Check) map[string]*keyRegistry {
+	withTables := newKeyRegistry(nil, maxTableCount)
+	withTables.registerKeys(listKeys(checks))
+	for key, registered := range *withTables.keys.Load() {
+		withTables.buildTable(key, registered)
+	}
+	registries := map[string]*keyRegistry{"no-tables": newKeyRegistry(ed25519table.GetFastestPath(), maxTableCount)}
+	for _, path := range ed25519table.ListPaths() {
+		registries[path.Name] = newKeyRegistry(path, maxTableCount)
+		registries[path.Name].keys.Store(withTables.keys.Load())
+	}
+	return registries
+}
+
+// useKeys counts useCount uses of each of keys in turn, waits for the builds, and returns the indexes of the keys with a table.
+func useKeys(r *keyRegistry, allKeys, keys []Ed25519PublicKey, useCount int) (tableIndexes []int) {
+	for range useCount {
+		for _, key := range keys {
+			r.findTable(&key)
+			synctest.Wait()
+		}
+	}
+	for index, key := range allKeys {
+		if registered := (*r.keys.Load())[key]; registered != nil && registered.table.Load() != nil {
+			tableIndexes = append(tableIndexes, index)
+		}
+	}
+	return tableIndexes
+}
+
+func TestOnlyTheMostUsedRegisteredKeysHaveTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, keys := newKeyRegistry(ed25519table.GetFastestPath(), 2), listKeys(newValidChecks(4, 4))
+		requireTables := func(situation string, actual []int, expected ...int) {
+			if t.Helper(); !slices.Equal(actual, expected) {
+				t.Fatalf("%s: keys %v have tables, expected %v", situation, actual, expected)
+			}
+		}
+		r.registerKeys(keys[:2])
+		r.registerKeys(keys[2:3])
+		requireTables("unregistered key", useKeys(r, keys, keys[3:], 100))
+		requireTables("rare use", useKeys(r, keys, keys[:3], usesPerBuild-1))
+		requireTables("equal use", useKeys(r, keys, keys[:3], 200), 0, 1)
+		requireTables("one key idle", useKeys(r, keys, keys[1:3], 400), 1, 2)
+
+		(*r.keys.Load())[keys[1]].useCount.Store(1 << 40)
+		(*r.keys.Load())[keys[2]].useCount.Store(1 << 30)
+		requireTables("old uses", useKeys(r, keys, keys[:1], 3000), 0, 1)
+	})
+}
+
+func TestVerdictsDoNotChangeWhileTablesAreBuiltAndDropped(t *testing.T) {
+	r, checks := newKeyRegistry(ed25519table.GetFastestPath(), 2), newValidChecks(160, 4)
+	checks[5].Message, checks[150].Key = nil, Ed25519PublicKey{2}
+	var callers sync.WaitGroup
+	for caller := range 4 {
+		callers.Go(func() {
+			r.registerKeys(listKeys(checks[caller:]))
+			for round := range 6 {
+				r.verifyChecks(slices.Repeat(checks[round%4:][:1], 8<<round))
+				if invalidIndexes := r.verifyChecks(checks); !slices.Equal(invalidIndexes, []int{5, 150}) {
+					t.Errorf("invalid indexes are %v, expected [5 150]", invalidIndexes)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
