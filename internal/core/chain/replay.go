@@ -49,7 +49,7 @@ func (r *Replay) ApplyBlock(block *types.Block, encodedResults []byte, nextConte
 		return nil, fmt.Errorf("block %d does not lead to its stored next context", block.GetHeight())
 	}
 	r.ledger.SetDirectory(next.directory)
-	r.state.head.Store(next)
+	r.state.setHead(next)
 	return &Result{Block: block, View: parent.view}, nil
 }
 

@@ -73,7 +73,7 @@ func NewState(genesis *types.Genesis, accountsFile io.Reader, scheme types.Schem
 func assembleState(content *ledger.Ledger, current *head, scheme types.Scheme) *State {
 	current.completeView(content.GetRoots())
 	state := &State{scheme: scheme, ledger: content}
-	state.head.Store(current)
+	state.setHead(current)
 	return state
 }
 
@@ -86,7 +86,7 @@ func (s *State) Commit(result *Result) {
 		panic(fmt.Sprintf("result of height %d was not computed on the state that decides height %d", result.Block.GetHeight(), s.GetView().GetHeight()))
 	}
 	s.ledger.Apply(result.update, result.next.directory)
-	s.head.Store(result.next)
+	s.setHead(result.next)
 }
 
 // Replace installs the content of other, which must not be used afterwards, and makes every open
@@ -95,7 +95,7 @@ func (s *State) Replace(other *State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ledger = other.ledger
-	s.head.Store(other.head.Load().withStopPolicy(s.head.Load().stopPolicy))
+	s.setHead(other.head.Load().withStopPolicy(s.head.Load().stopPolicy))
 }
 
 // EnforceStops makes the state refuse the block at a scheduled stop, unless completedUpgrades names its
@@ -103,7 +103,7 @@ func (s *State) Replace(other *State) {
 func (s *State) EnforceStops(completedUpgrades []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.head.Store(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
+	s.setHead(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
 }
 
 // ListMissingUpgrades returns the upgrades with a stop at or below height that neither this release nor completedUpgrades has.
@@ -120,7 +120,7 @@ func (s *State) AdoptCommittedProtocol(nextContext types.Context) {
 	if current.view.IsLeavingProtocol1() && nextContext.Version == types.ContextVersion1 {
 		copied := current.withStopPolicy(current.stopPolicy)
 		copied.view.Protocol, copied.view.IsProtocol3Due = types.Protocol1, false
-		s.head.Store(copied)
+		s.setHead(copied)
 	}
 }
 
