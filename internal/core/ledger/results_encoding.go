@@ -3,7 +3,9 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -12,14 +14,19 @@ const (
 	resultsVersion = 1
 	// expiryResultsVersion has the rows of expired groups after the salt key. Only results with such rows use it.
 	expiryResultsVersion = 2
+	// subtreeResultsVersion has the subtree roots of the results tree, followed by results of an earlier version. Only large
+	// blocks of types.Protocol4 use it.
+	subtreeResultsVersion = 3
 )
 
 // Encode returns what DecodeResults needs besides the block: the salt key, the effects,
 // and each status other than settled with the number of settled outcomes before it.
 func (r *Results) Encode() []byte {
-	buffer := append([]byte{resultsVersion}, r.saltKey[:]...)
+	buffer := r.appendSubtreeRoots(nil)
+	versionOffset := len(buffer)
+	buffer = append(append(buffer, resultsVersion), r.saltKey[:]...)
 	if count := r.getExpiredRowCount(); count > 0 {
-		buffer[0] = expiryResultsVersion
+		buffer[versionOffset] = expiryResultsVersion
 		buffer = r.appendEffectList(buffer, 0, count)
 	}
 	for batchIndex, batch := range r.batches {
@@ -52,33 +59,47 @@ func (r *Results) appendEffectList(buffer []byte, first, count int) []byte {
 // DecodeResults rebuilds the results of block from what Encode returned. Data from a peer is
 // authentic only if GetRoot equals the ResultsRoot of the next context.
 func DecodeResults(block *types.Block, data []byte) (*Results, error) {
+	return decodeResults(&block.Header.Context, data, func(yield func(*types.Batch) bool) {
+		for _, slice := range block.Slices {
+			for _, batch := range slice.Batches {
+				if !yield(batch) {
+					return
+				}
+			}
+		}
+	})
+}
+
+func decodeResults(context *types.Context, data []byte, batches iter.Seq[*types.Batch]) (*Results, error) {
 	results, err := codec.Decode(data, func(reader *codec.Reader) *Results {
+		subtreeCount := len(readSubtreeRoots(reader))
 		hasExpiredRows := reader.SkipPrefix(expiryResultsVersion)
 		if !hasExpiredRows {
 			reader.ExpectVersion("results", resultsVersion)
 		}
 		var key saltKey
 		reader.ReadInto(key[:])
-		results := newResults(key, &block.Header.Context)
+		results := newResults(key, context)
 		if hasExpiredRows {
 			results.readExpiredRows(reader)
 		}
-		for _, slice := range block.Slices {
-			for _, batch := range slice.Batches {
-				fillStatuses(results.appendBatch(batch), types.StatusSettled)
-				if batch.Kind != types.ActionBatch {
-					continue
-				}
-				for _, effect := range codec.ReadList(reader, types.MaxLegs, readEffect) {
-					results.appendEffect(effect)
-				}
+		for batch := range batches {
+			fillStatuses(results.appendBatch(batch), types.StatusSettled)
+			if batch.Kind != types.ActionBatch {
+				continue
 			}
+			for _, effect := range codec.ReadList(reader, types.MaxLegs, readEffect) {
+				results.appendEffect(effect)
+			}
+		}
+		if subtreeCount > 0 && (!results.hasSubtreeRoots() || subtreeCount != crypto.CountSubtrees(len(results.statuses))) {
+			reader.Fail("results have %d subtree roots for %d outcomes", subtreeCount, len(results.statuses))
 		}
 		results.readStatuses(reader)
 		return results
 	})
 	if err != nil {
-		return nil, fmt.Errorf("decode results of height %d: %w", block.GetHeight(), err)
+		return nil, fmt.Errorf("decode results of height %d: %w", context.Height, err)
 	}
 	return results, nil
 }

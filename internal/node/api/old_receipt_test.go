@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -44,18 +44,24 @@ func TestReceiptOfAnOldRowDecodesOnlyAPartOfItsBlock(t *testing.T) {
 		}
 		batches[batchIndex] = node.SignTransfers(0, 0, transfers...)
 	}
-	blockBytes := int64(len(node.commitBatches(batches...).Block.Slices[0].Bytes))
+	result := node.commitBatches(batches...)
+	blockBytes := int64(len(result.Block.Slices[0].Bytes))
 	for node.dependencies.History.FindRecentBlock(1) != nil {
 		node.commitBatches()
 	}
 
 	counter.decodedBytes.Store(0)
-	chaintest.Must(callMethod(node.ledger.GetReceipts, &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{{Height: 1}}}, node.signFirmToken(0)))
-	var violation error
-	if decodedBytes := counter.decodedBytes.Load(); decodedBytes >= blockBytes {
-		violation = fmt.Errorf("the receipt of 1 of %d rows decodes %d of the block's %d bytes", batchCount*rowsPerBatch, decodedBytes, blockBytes)
+	for _, index := range []uint32{0, 300, batchCount*rowsPerBatch - 1} {
+		request := &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{{Height: 1, Index: index}}}
+		proof := chaintest.Must(callMethod(node.ledger.GetReceipts, request, node.signFirmToken(0))).Proofs[0]
+		if !bytes.Equal(proof.Outcome, new(result.Results.GetOutcome(int(index))).AppendTo(nil)) ||
+			!bytes.Equal(proof.Proof, concatenateHashes(result.Results.ProveRange(int(index), 1))) {
+			t.Errorf("the receipt of index %d differs from that of the whole block", index)
+		}
 	}
-	knownissue.ExpectFailure(t, "old-receipt-decodes-whole-block", violation)
+	if decodedBytes := counter.decodedBytes.Load(); decodedBytes >= blockBytes {
+		t.Errorf("the receipt of 1 of %d rows decodes %d of the block's %d bytes", batchCount*rowsPerBatch, decodedBytes, blockBytes)
+	}
 }
 
 // blockingStore blocks the reads of every height above 1 from the time that isBlocking is set until unblock is closed.

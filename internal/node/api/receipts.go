@@ -33,10 +33,14 @@ func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuva
 	}
 	response := &zuvarov1.GetReceiptsResponse{Proofs: make([]*zuvarov1.OutcomeProof, len(positions))}
 	var block *history.Block
+	indexesByHeight := map[types.Height][]uint32{}
+	for _, position := range positions {
+		indexesByHeight[position.Height] = append(indexesByHeight[position.Height], position.Index)
+	}
 	for _, index := range orderByHeight(positions) {
 		if height := positions[index].Height; block == nil || block.GetHeight() != height {
 			var confirmed *receiptBlock
-			if block, confirmed, err = s.readConfirmedBlock(ctx, height); err != nil {
+			if block, confirmed, err = s.readConfirmedBlock(ctx, height, indexesByHeight[height]...); err != nil {
 				return nil, err
 			}
 			response.Blocks = append(response.Blocks, confirmed.toMessage())
@@ -64,7 +68,7 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 	if err != nil {
 		return nil, err
 	}
-	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height)
+	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height, position.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -158,13 +162,29 @@ func (s *service) readBlock(ctx context.Context, height types.Height) (*history.
 	return s.History.GetBlock(ctx, height)
 }
 
-// readConfirmedBlock returns a block with both of its certificates.
-func (s *service) readConfirmedBlock(ctx context.Context, height types.Height) (*history.Block, *receiptBlock, error) {
+// readBlockPart is readBlock for a caller that needs only the outcomes at indexes, as in history.History.FindBlockPart.
+func (s *service) readBlockPart(ctx context.Context, height types.Height, indexes ...uint32) (*history.Block, error) {
+	if height <= s.History.GetPrunedHeight() {
+		return readArchived(ctx, func(ctx context.Context) (*history.Block, error) {
+			return s.History.GetBlockPart(ctx, height, indexes...)
+		})
+	}
+	if err := getCall(ctx).renewTurn(ctx); err != nil {
+		return nil, err
+	}
+	if block, err := s.History.FindBlockPart(ctx, height, indexes...); block != nil || err != nil {
+		return block, err
+	}
+	return s.readBlock(ctx, height)
+}
+
+// readConfirmedBlock returns the part of a block that has the outcomes at indexes, with both of its certificates.
+func (s *service) readConfirmedBlock(ctx context.Context, height types.Height, indexes ...uint32) (*history.Block, *receiptBlock, error) {
 	confirmation, err := s.waitForConfirmation(ctx, height)
 	if err != nil {
 		return nil, nil, err
 	}
-	block, err := s.readBlock(ctx, height)
+	block, err := s.readBlockPart(ctx, height, indexes...)
 	if err != nil {
 		return nil, nil, err
 	}

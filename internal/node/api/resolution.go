@@ -9,7 +9,7 @@ import (
 
 // locateLatestOutcome returns the position of the resolution of the outcome at first, or first if it has none.
 func (s *service) locateLatestOutcome(ctx context.Context, first types.Position) (types.Position, error) {
-	block, _, err := s.readConfirmedBlock(ctx, first.Height)
+	block, _, err := s.readConfirmedBlock(ctx, first.Height, first.Index)
 	if err != nil {
 		return first, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -21,6 +22,8 @@ type entry struct {
 	successor *verify.CommitProof
 	// encodedBlock is decoded only when the body is needed.
 	encodedBlock []byte
+	// isCertified says that verifyCertificates has succeeded, which a receipt would otherwise repeat three times.
+	isCertified atomic.Bool
 }
 
 // readStoredEntry reads height, which is below the tip, from blockStore.
@@ -67,7 +70,11 @@ func readEntry(reader *codec.Reader) *entry {
 }
 
 // verifyCertificates authenticates the header and the next context.
-func (e *entry) verifyCertificates(lightClient *verify.LightClient) error {
+func (e *entry) verifyCertificates(lightClient *verify.LightClient) (err error) {
+	if e.isCertified.Load() {
+		return nil
+	}
+	defer func() { e.isCertified.Store(err == nil) }()
 	if e.confirm != nil {
 		return lightClient.VerifyConfirmation(&verify.Confirmation{
 			CommitProof: verify.CommitProof{Header: e.Header, Commit: e.Certificate}, NextContext: e.NextContext, Confirm: *e.confirm,

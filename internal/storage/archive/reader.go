@@ -33,9 +33,14 @@ type Reader struct {
 	// cache serves consecutive heights, the commit and block of one height, and the retry of a call that has timed out,
 	// with one read, also while other callers read other frames.
 	cache frameCache
+	// table is that of the segment that was opened last. It saves the reads of nearby heights one of three requests.
+	table atomic.Pointer[segmentTable]
 }
 
-var _ store.Archive = (*Reader)(nil)
+var (
+	_ store.Archive        = (*Reader)(nil)
+	_ store.PartialArchive = (*Reader)(nil)
+)
 
 // NewReader returns a reader whose requests end with ctx. The light client must know the epochs of the
 // heights that are read.
@@ -80,6 +85,19 @@ func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed,
 		return err
 	})
 	return committed, err
+}
+
+// ReadEncodedBlock implements store.PartialArchive.
+func (r *Reader) ReadEncodedBlock(height types.Height) (block *store.EncodedBlock, err error) {
+	err = r.checkEntry(height, func(archived *entry) (err error) {
+		block = &store.EncodedBlock{Commit: archived.Commit}
+		block.Slices, err = types.ListEncodedSlices(archived.encodedBlock)
+		return errors.Join(err, archived.verifyCertificates(r.lightClient))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
 }
 
 // ReadHeader implements store.PartialArchive. Consecutive heights cost one read of each segment's outline.
@@ -135,6 +153,7 @@ func (r *Reader) runRead(height types.Height, read func() error) error {
 	// The object, or the whole archive, may be replaced.
 	r.cache.removeFrames()
 	r.manifest.Store(nil)
+	r.table.Store(nil)
 	return unreadableHeightError{err}
 }
 
@@ -169,10 +188,27 @@ func (r *Reader) openSegmentAt(height types.Height) (_ *segmentReader, err error
 }
 
 func (r *Reader) readFrame(height types.Height) (*cachedFrame, error) {
+	if table := r.table.Load(); table != nil && table.heights.Contains(height) {
+		object, err := openObject(r.ctx, r.bucket, getSegmentName(table.heights))
+		if err != nil {
+			return nil, newSegmentError(table.heights, table.heights.First, err)
+		}
+		if object.Size() != table.objectSize {
+			object.Close()
+		} else if frame, err := readCachedFrame(&segmentReader{object, table}, height); !errors.Is(err, ErrInvalid) {
+			return frame, err
+		} // Otherwise the object may have been replaced.
+	}
 	segment, err := r.openSegmentAt(height)
 	if err != nil {
 		return nil, err
 	}
+	r.table.Store(segment.segmentTable)
+	return readCachedFrame(segment, height)
+}
+
+// readCachedFrame closes segment.
+func readCachedFrame(segment *segmentReader, height types.Height) (*cachedFrame, error) {
 	defer segment.Close()
 	frame := segment.frames[segment.findFrame(height)]
 	entries, err := segment.readFrame(frame)

@@ -124,8 +124,9 @@ type segmentReader struct {
 
 // segmentTable is immutable.
 type segmentTable struct {
-	heights store.Range
-	frames  []frameInfo
+	heights    store.Range
+	objectSize int64
+	frames     []frameInfo
 	// outlineFrame has no bytes in a segment of version 1.
 	outlineFrame frameInfo
 }
@@ -135,7 +136,7 @@ func openSegment(ctx context.Context, bucket Bucket, heights store.Range) (*segm
 	if err != nil {
 		return nil, newSegmentError(heights, heights.First, err)
 	}
-	segment := &segmentReader{Reader: object, segmentTable: &segmentTable{heights: heights}}
+	segment := &segmentReader{Reader: object, segmentTable: &segmentTable{heights: heights, objectSize: object.Size()}}
 	if err := segment.readTable(); err != nil {
 		object.Close()
 		return nil, newSegmentError(heights, heights.First, err)

@@ -81,7 +81,7 @@ func (h *History) readHeights(ctx context.Context, indexesByHeight map[types.Hei
 
 func (h *History) readHeightRows(ctx context.Context, height types.Height, indexes []uint32) []Row {
 	rows := make([]Row, len(indexes))
-	block, err := h.GetBlock(ctx, height)
+	block, err := h.GetBlockPart(ctx, height, indexes...)
 	for rowIndex, index := range indexes {
 		switch row := &rows[rowIndex]; {
 		case err != nil:

@@ -12,6 +12,7 @@ type Archive interface {
 // PartialArchive is an Archive that can read a part of a height for less than the whole.
 type PartialArchive interface {
 	ReadHeader(height types.Height) (*types.Header, error)
+	ReadEncodedBlock(height types.Height) (*EncodedBlock, error)
 }
 
 // SetArchive makes FullHistory include the pruned heights.

@@ -30,10 +30,8 @@ func CreateHome(directory string, validator *types.Validator, overrides []string
 	if err := ValidateValidator(validator); err != nil {
 		return nil, err
 	}
-	settings := config.NewDefault()
-	settings.Name, settings.ValidatorKeyFile, settings.Peer.ListenAddress = validator.Name, "validator.key", validator.Address
-	// A new consortium has no follower, so otherwise no node could serve a statement.
-	settings.Index.Statements, settings.Index.PruneStatements = true, true
+	settings := config.NewValidatorDefault(validator.Name)
+	settings.Peer.ListenAddress = validator.Address
 	if !config.IsLoopbackAddress(validator.Address) {
 		_, port, _ := net.SplitHostPort(validator.Address)
 		settings.Peer.ListenAddress = net.JoinHostPort("", port)
