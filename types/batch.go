@@ -68,6 +68,7 @@ type Batch struct {
 	Attestations []Attestation
 
 	attestationByteCount int
+	work                 Work
 }
 
 // Encode returns the canonical encoding of the body.
@@ -165,7 +166,7 @@ func (b *Batch) decodeWithoutID(data []byte) error {
 	b.readFields(reader)
 	reader.ReadFixed(len(b.Signers) * signatureSize)
 	b.attestationByteCount = reader.GetRemainingCount()
-	b.Attestations = readAttestations(reader)
+	b.Attestations, b.work = readAttestations(reader), b.BatchBody.GetWork()
 	return reader.Finish()
 }
 

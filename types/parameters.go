@@ -38,7 +38,7 @@ const (
 	// MaxBlockWorkName is the JSON name of Parameters.MaxBlockWork.
 	MaxBlockWorkName = "max_block_work"
 	// DefaultMaxBlockWork is the value with which a chain enters Protocol4, unless its genesis has one.
-	DefaultMaxBlockWork Work = 400_000
+	DefaultMaxBlockWork Work = 1_200_000
 	// blockWorkPrefix precedes an encoded MaxBlockWork. The other parameters follow, and start with a zero byte.
 	blockWorkPrefix = 0x80
 )
@@ -54,7 +54,7 @@ func NewDefaultParameters() Parameters {
 	const day = 86_400
 	return Parameters{
 		BlockIntervalMs: 1000, MaxClockDriftMs: 2000, EpochLength: day, ReferenceWindow: 120,
-		MaxBlockBytes: 16 << 20, MaxBlockSignatures: 65_536,
+		MaxBlockBytes: 64 << 20, MaxBlockSignatures: 65_536,
 		EvidenceMaxAgeHeights: 14 * day, EvidenceMaxAgeMs: 14 * day * 1000, BondPerPower: 100,
 	}
 }

@@ -51,7 +51,7 @@ func TestOnlyAMarkedEmptyBlockAtAStopStartsProtocol4(t *testing.T) {
 	_, err := c.state.ExecuteBlock(reachStop("protocol-4-second"))
 	requireError(t, err, chain.ErrInvalidBlock)
 	view := c.commitAndReplay().NextView
-	requireEqual(t, "protocol, context version and work limit", fmt.Sprint(view.Protocol, view.Context.Version, view.Parameters.MaxBlockWork), "4 4 400000")
+	requireEqual(t, "protocol, context version and work limit", fmt.Sprint(view.Protocol, view.Context.Version, view.Parameters.MaxBlockWork), "4 4 1200000")
 	c.expectTransfer(types.StatusSettled, 0, 1, 1)
 	c.expectProposal(types.StatusAlreadyExists, &action.ScheduleStop{Height: 100, Upgrade: "protocol-4-third"})
 }

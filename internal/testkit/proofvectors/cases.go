@@ -50,7 +50,7 @@ func (g *generator) addValidCases() {
 
 func (g *generator) addCertificateCases() {
 	chain, validators := g.chain, g.chain.Genesis.Validators
-	otherChain := proofchain.New(types.NewDefaultParameters(), genesisPowers...)
+	otherChain := proofchain.New(newPinnedParameters(), genesisPowers...)
 	g.addAlterations(verify.Invalid, g.newFirstCommit,
 		alteration{"commit-exactly-two-thirds", "Power 20 of 30 is not a quorum.", func(f *verify.ProofFile) { f.Commit = chain.SignCommit(&f.Header, validators, 0, 1) }},
 		alteration{"commit-most-validators-little-power", "Three of four validators hold power 18 of 30.", func(f *verify.ProofFile) {

@@ -15,7 +15,7 @@ import (
 // addAlteredCases adds attempts to turn valid evidence against another validator.
 func (g *evidenceGenerator) addAlteredCases() {
 	type side = types.EvidenceStatement
-	otherChain := proofchain.New(types.NewDefaultParameters(), evidencePowers...)
+	otherChain := proofchain.New(newPinnedParameters(), evidencePowers...)
 	validators := g.chain.Genesis.Validators
 	for _, change := range []struct {
 		name, description string

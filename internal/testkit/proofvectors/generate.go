@@ -82,7 +82,7 @@ func Generate() map[string][]byte {
 }
 
 func newParameters() types.Parameters {
-	parameters := types.NewDefaultParameters()
+	parameters := newPinnedParameters()
 	parameters.EpochLength = epochLength
 	return parameters
 }
@@ -152,4 +152,11 @@ func (g *generator) addAlterations(verdict verify.Result, newFile func() *verify
 		change.apply(file)
 		g.addFile(verdict, change.name, change.description, file)
 	}
+}
+
+// newPinnedParameters keeps the published chain ids when a default changes.
+func newPinnedParameters() types.Parameters {
+	parameters := types.NewDefaultParameters()
+	parameters.MaxBlockBytes = 16 << 20
+	return parameters
 }
