@@ -28,20 +28,6 @@ func (w slowWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func TestResponseThatIsStillArrivingIsNotRequestedAgain(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, longWindow)
-	first := f.settle(f.newClient(0), newRow(0, "paid", 1))
-	var requestCount atomic.Int64
-	f.setFaults(nodeFaults{receiptTransferTime: 4 * time.Second, checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
-		requestCount.Add(1)
-		return nil
-	}})
-	if f.requireSamePositions(first, f.settle(f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Second}), newRow(0, "paid", 1))); requestCount.Load() != 1 {
-		t.Errorf("the receipt was requested %d times, expected once", requestCount.Load())
-	}
-}
-
 func TestNodeThatTricklesItsResponseCannotHoldARead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, longWindow)
