@@ -127,6 +127,23 @@ func isFormattedDate(text string) bool {
 		return len(text) <= maxMonthFirstLength && nameLength > 0 && isMonthName(text[:nameLength]) &&
 			!slices.Contains(wordLikeMonthNames, strings.ToLower(text[:nameLength])) && namedMonthPattern.MatchString(text)
 	}
+	return (strings.IndexByte("-/.", text[digitCount]) >= 0 || text[digitCount] >= utf8.RuneSelf) && !hasLongDigitRun(text) && matchesDatePattern(text)
+}
+
+// hasLongDigitRun reports whether text has more digits in a row than a year.
+func hasLongDigitRun(text string) bool {
+	for index, runLength := 0, 0; index < len(text); index++ {
+		if runLength++; isNotDigit(rune(text[index])) {
+			runLength = 0
+		} else if runLength > len(firstSpreadsheetYear) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchesDatePattern is isFormattedDate for a text that starts with a digit.
+func matchesDatePattern(text string) bool {
 	if parts := numericDatePattern.FindStringSubmatch(text); parts != nil {
 		return parts[2] == parts[4] && isNumericDate(parts[1], parts[3], parts[5], parts[2])
 	}
