@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -108,4 +109,17 @@ func FuzzDecodeDraft(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The fake nodes never claim a repeat, as a faulty entry node need not.
+func TestReceiptShowsWhichSignerSubmittedADraftFirst(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	draft := chaintest.Must(f.signDraft(f.newDraft("a", "b"), 0, 1))
+	for index, firm := range []types.FirmID{0, 1, 0} {
+		results := chaintest.Must(f.newClient(firm).SubmitDraft(t.Context(), draft))
+		if f.requireStatus(client.StatusSettled, results...); results[0].IsRepeat != (index > 0) {
+			t.Errorf("submission %d has IsRepeat = %t", index, results[0].IsRepeat)
+		}
+	}
 }
