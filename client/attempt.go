@@ -23,6 +23,8 @@ type attempt struct {
 	cancel   context.CancelFunc
 	sendTime time.Time
 	upload   *upload
+	// check is the weakest state of the batches at sendTime.
+	check checkState
 	// answerDelay after sendTime, the first message is due.
 	answerDelay time.Duration
 	// The remaining fields belong to the delivery loop. overdueHeight is when the receipts are due.
@@ -36,32 +38,26 @@ type attempt struct {
 
 func (a *attempt) isAbandoned() bool { return a.stall != noStall }
 
-// listPendingQueues returns the queues of the batches that rely on a.
-func (a *attempt) listPendingQueues() (queues []*firmQueue) {
-	for _, batch := range a.batches {
-		if !batch.isDone && batch.attempt == a && !slices.Contains(queues, batch.getQueue()) {
-			queues = append(queues, batch.getQueue())
-		}
-	}
-	return queues
+// hasPendingBatch reports whether a batch relies on a.
+func (a *attempt) hasPendingBatch() bool {
+	return slices.ContainsFunc(a.batches, func(batch *outgoingBatch) bool { return batch.attempt == a })
 }
 
-// recordWindows applies the node's claims about the firms of the batches. Actions have another window.
+// recordWindows applies the node's claim about the firm of the batches. Actions have another window.
 func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
 	for _, window := range windows {
-		index := slices.IndexFunc(a.batches, func(batch *outgoingBatch) bool {
-			return uint32(batch.firmID) == window.GetFirmId() && !batch.isAction()
-		})
-		if index >= 0 {
-			a.batches[index].getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
+		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAction() {
+			first.getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
 		}
 	}
 }
 
 // batchResult has either verified outcomes or an error.
 type batchResult struct {
-	batch    *outgoingBatch
+	batch *outgoingBatch
+	// outcomes has those of batch from offset on.
 	outcomes *verify.OutcomeRange
+	offset   int
 	// claimsRepeat is the node's unproven statement that another call submitted the batch first.
 	claimsRepeat bool
 	err          error
@@ -70,8 +66,10 @@ type batchResult struct {
 // attemptEvent is one verified message of an attempt, or its end if err is set.
 type attemptEvent struct {
 	attempt *attempt
-	results []batchResult
-	err     error
+	// checkedBatches are those whose references the node has found unused.
+	checkedBatches []*outgoingBatch
+	results        []batchResult
+	err            error
 }
 
 // runAttempt sends the batches and reports each message after verifying it. It reads only the
@@ -85,17 +83,21 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attem
 		case <-ctx.Done():
 		}
 	}
-	err := c.receiveResults(ctx, a, func(results []batchResult) { sendEvent(attemptEvent{attempt: a, results: results}) })
+	err := c.receiveResults(ctx, a, sendEvent)
 	if ctx.Err() == nil {
 		sendEvent(attemptEvent{attempt: a, err: a.node.convertError(err)})
 	}
 }
 
 // receiveResults returns the cause of the stream's end, which is never nil.
-func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]batchResult)) error {
-	// Only a trusted index decides about a used reference, so the proofs of an entry node would be discarded.
-	message := &zuvarov1.SubmitBatchesRequest{Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true}
-	if a.batches[0].wasChecked {
+func (c *Client) receiveResults(ctx context.Context, a *attempt, report func(attemptEvent)) error {
+	// The receipt queue fetches first outcomes, so that no result of this call waits for a read of an old block.
+	message := &zuvarov1.SubmitBatchesRequest{
+		Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true, RequiresLocalCheck: a.check.isPending(),
+		// A merged result has no is_repeat, which the submitter of a draft may need.
+		AcceptsMergedResults: !slices.ContainsFunc(a.batches, func(batch *outgoingBatch) bool { return batch.entries[0].isCosigned() }),
+	}
+	if a.check < isCheckedBySigners {
 		message.CheckedRule = types.ReferenceRule
 	}
 	for index, batch := range a.batches {
@@ -112,20 +114,28 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 	defer stream.Close()
 	blocks := confirmedBlocks{}
 	for messageCount, resultCount := 0, 0; stream.Receive(); messageCount++ {
-		if resultCount += len(stream.Msg().GetResults()); max(messageCount-1, resultCount, len(blocks)+len(stream.Msg().GetBlocks())) > len(a.batches) {
+		response, event := stream.Msg(), attemptEvent{attempt: a}
+		for _, result := range response.GetResults() {
+			resultCount += 1 + int(result.GetOutcomes().GetFurtherBatchCount())
+		}
+		if max(messageCount-1, resultCount, len(blocks)+len(response.GetBlocks())) > len(a.batches) {
 			return fmt.Errorf("%w: more messages, results or blocks than %d batches need", verify.ErrInvalid, len(a.batches))
 		}
-		if err := blocks.addBlocks(ctx, c.chain, a.node, stream.Msg().GetBlocks()); err != nil {
+		if err := blocks.addBlocks(ctx, c.chain, a.node, response.GetBlocks()); err != nil {
 			return err
 		}
-		results := make([]batchResult, len(stream.Msg().GetResults()))
-		for index, result := range stream.Msg().GetResults() {
-			if results[index], err = a.verifyResult(blocks, result); err != nil {
+		for _, result := range response.GetResults() {
+			if event.results, err = a.appendVerifiedResults(event.results, blocks, result); err != nil {
 				return err
 			}
 		}
-		a.recordWindows(stream.Msg().GetWindows())
-		report(results)
+		for _, index := range response.GetCheckedBatchIndexes() {
+			if a.check.isPending() && int(index) < len(a.batches) {
+				event.checkedBatches = append(event.checkedBatches, a.batches[index])
+			}
+		}
+		a.recordWindows(response.GetWindows())
+		report(event)
 	}
 	if err := stream.Err(); err != nil {
 		return err
@@ -133,28 +143,38 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 	return errStreamEnded
 }
 
-// verifyResult rebuilds the batch's leaves from the client's own rows, and checks them against the block.
-func (a *attempt) verifyResult(blocks confirmedBlocks, message *zuvarov1.BatchResult) (batchResult, error) {
-	if int(message.GetBatchIndex()) >= len(a.batches) {
-		return batchResult{}, fmt.Errorf("%w: result for batch %d of %d", verify.ErrInvalid, message.GetBatchIndex(), len(a.batches))
+// appendVerifiedResults rebuilds the leaves of the batches of message from the client's own rows, and checks them against the block.
+func (a *attempt) appendVerifiedResults(results []batchResult, blocks confirmedBlocks, message *zuvarov1.BatchResult) ([]batchResult, error) {
+	claim := message.GetOutcomes()
+	first, end := int(message.GetBatchIndex()), int(message.GetBatchIndex())+1+int(claim.GetFurtherBatchCount())
+	if end > len(a.batches) {
+		return nil, fmt.Errorf("%w: result for batch %d of %d", verify.ErrInvalid, end-1, len(a.batches))
 	}
-	batch, claim := a.batches[message.GetBatchIndex()], message.GetOutcomes()
 	if claim == nil {
-		return batchResult{batch: batch, err: a.node.newError(message.GetError())}, nil
+		return append(results, batchResult{batch: a.batches[first], err: a.node.newError(message.GetError())}), nil
 	}
 	const saltSize = len(types.Salt{})
-	statuses, salts := claim.GetStatuses(), claim.GetSalts()
-	if len(statuses) != batch.rowCount || len(salts) != batch.rowCount*saltSize {
-		return batchResult{}, fmt.Errorf("%w: %d statuses and %d salt bytes for %d rows", verify.ErrInvalid, len(statuses), len(salts), batch.rowCount)
+	statuses, salts, rowCount := claim.GetStatuses(), claim.GetSalts(), 0
+	for _, batch := range a.batches[first:end] {
+		results = append(results, batchResult{batch: batch, offset: rowCount, claimsRepeat: claim.GetIsRepeat()})
+		rowCount += batch.rowCount
 	}
-	leaves := make([]types.Outcome, 0, batch.rowCount)
-	for _, e := range batch.entries {
-		for index := range e.rows {
-			leaf := e.getExpectedOutcome(index)
-			leaf.Status, leaf.Salt = types.Status(statuses[len(leaves)]), types.Salt(salts[len(leaves)*saltSize:])
-			leaves = append(leaves, leaf)
+	if len(statuses) != rowCount || len(salts) != rowCount*saltSize {
+		return nil, fmt.Errorf("%w: %d statuses and %d salt bytes for %d rows", verify.ErrInvalid, len(statuses), len(salts), rowCount)
+	}
+	leaves := make([]types.Outcome, 0, rowCount)
+	for _, batch := range a.batches[first:end] {
+		for _, e := range batch.entries {
+			for index := range e.rows {
+				leaf := e.getExpectedOutcome(index)
+				leaf.Status, leaf.Salt = types.Status(statuses[len(leaves)]), types.Salt(salts[len(leaves)*saltSize:])
+				leaves = append(leaves, leaf)
+			}
 		}
 	}
 	outcomes, err := blocks.verifyOutcomes(leaves, claim.GetFirstPosition(), claim.GetProof())
-	return batchResult{batch: batch, outcomes: outcomes, claimsRepeat: claim.GetIsRepeat()}, err
+	for index := len(results) - (end - first); index < len(results); index++ {
+		results[index].outcomes = outcomes
+	}
+	return results, err
 }

@@ -9,11 +9,28 @@ import (
 )
 
 // One request carries at most this many batches, and one more batch once it has this many rows. The
-// limits spread a large job over several entry nodes and cores.
+// limits spread a large job over several cores.
 const (
 	maxRequestBatches = 128
 	maxRequestRows    = 2048
 )
+
+// checkState says who has found the references of a batch unused.
+type checkState uint8
+
+const (
+	// isChecked: a lookup of this client.
+	isChecked checkState = iota
+	// isCheckedByOwnNode: an own node, to which the batch was submitted first.
+	isCheckedByOwnNode
+	// isCheckedBySigners: the firms of a draft, before they signed.
+	isCheckedBySigners
+	// awaitsCheck and isInLateCheck: nobody, so the batch must not reach another firm.
+	awaitsCheck
+	isInLateCheck
+)
+
+func (s checkState) isPending() bool { return s >= awaitsCheck }
 
 // outgoingBatch is a batch on its way to a receipt.
 type outgoingBatch struct {
@@ -26,10 +43,9 @@ type outgoingBatch struct {
 	firmID     types.FirmID
 	work       int64
 	lastHeight types.Height
-	// wasChecked says that this client found all references unused.
-	wasChecked bool
 
 	// The remaining fields belong to the delivery loop.
+	check  checkState
 	isDone bool
 	// attempt is the request that the batch relies on; without one, it is sent again at retryTime.
 	attempt      *attempt
@@ -55,7 +71,7 @@ func (b *outgoingBatch) setAttempt(a *attempt) {
 }
 
 // packBatches distributes entries over batches, in order of each batch's first entry.
-func packBatches(entries []*entry, maxBatch, maxBytes int) []*outgoingBatch {
+func packBatches(entries []*entry, maxBatch, maxBytes int, check checkState) []*outgoingBatch {
 	// reservedBytes exceeds the size of a batch of one row.
 	const reservedBytes = 2048
 	var batches []*outgoingBatch
@@ -65,7 +81,9 @@ func packBatches(entries []*entry, maxBatch, maxBytes int) []*outgoingBatch {
 		key := e.rows[0].firm
 		batch := openBatches[key]
 		if e.joint != nil || batch == nil || batch.rowCount == maxBatch || batch.rowBytes > maxBytes-reservedBytes {
-			batch = &outgoingBatch{wasChecked: !e.skipsCheck}
+			if batch = (&outgoingBatch{check: check}); e.skipsCheck {
+				batch.check = isCheckedBySigners
+			}
 			if batches = append(batches, batch); e.joint == nil {
 				openBatches[key] = batch
 			}
@@ -77,12 +95,8 @@ func packBatches(entries []*entry, maxBatch, maxBytes int) []*outgoingBatch {
 	return batches
 }
 
-// signAndDeliver starts the deliveries of entries whose references are unused.
-func (j *job) signAndDeliver(entries []*entry) {
-	coveredHeight := noHeightLimit
-	for _, e := range entries {
-		coveredHeight = min(coveredHeight, e.coveredHeight)
-	}
+// signAndDeliver starts the deliveries of entries, signed for a height up to coveredHeight.
+func (j *job) signAndDeliver(entries []*entry, coveredHeight types.Height, check checkState) {
 	var checked checkedBlock
 	if slices.ContainsFunc(entries, func(e *entry) bool { return !e.isCosigned() }) {
 		var err error
@@ -91,10 +105,19 @@ func (j *job) signAndDeliver(entries []*entry) {
 			return
 		}
 	}
-	batches := packBatches(entries, j.options.MaxBatch, min(j.pool.getBodyLimit(), types.MaxBatchBytes))
-	// One flag says for all batches of a request whether the node may skip its own reference check.
-	j.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checked)
-	j.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checked)
+	// A request has the batches of one firm, and one flag says for all whether the node may skip its own reference check.
+	type requestKey struct {
+		queue *firmQueue
+		check checkState
+	}
+	batchesByKey := map[requestKey][]*outgoingBatch{}
+	for _, batch := range packBatches(entries, j.options.MaxBatch, min(j.pool.getBodyLimit(), types.MaxBatchBytes), check) {
+		key := requestKey{batch.getQueue(), batch.check}
+		batchesByKey[key] = append(batchesByKey[key], batch)
+	}
+	for _, batches := range batchesByKey {
+		j.startDeliveries(batches, checked)
+	}
 }
 
 // startDeliveries splits batches into requests, and signs and delivers each on its own goroutine.
@@ -110,7 +133,7 @@ func (j *job) startDeliveries(batches []*outgoingBatch, checked checkedBlock) {
 			for _, batch := range requestBatches {
 				j.signBatch(batch, checked)
 			}
-			j.deliverBatches(requestBatches)
+			j.deliverBatches(requestBatches, checked)
 		})
 	}
 }

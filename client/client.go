@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -67,8 +68,12 @@ type firm struct {
 	signer types.Signer
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
-	checks       checkQueue
-	queue        *firmQueue
+	// ownNodes get its batches. selectionCount rotates through them.
+	ownNodes       []*node
+	selectionCount atomic.Uint64
+	ownChecks      ownCheckHistory
+	checks         checkQueue
+	queue          *firmQueue
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }
@@ -160,6 +165,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 			return err
 		}
 		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
+		f.ownNodes = slices.DeleteFunc(slices.Clone(trustedNodes), func(n *node) bool { return !n.isOwnedBy(key.Firm) })
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
 		f.queue = newFirmQueue(&f.checks, &c.pool.uploadDeadline, len(keys))
 		f.checks.uploads = &f.queue.uploads

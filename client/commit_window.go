@@ -71,6 +71,21 @@ func (w *commitWindow) getLimit() int64 {
 	return int64(w.limit)
 }
 
+// selectFittingBatches returns the first of due that the window can take.
+func (w *commitWindow) selectFittingBatches(due []*outgoingBatch) []*outgoingBatch {
+	if len(due) == 0 {
+		return nil
+	}
+	count, freeWork := 0, w.getLimit()-w.sentWork.Load()
+	if freeWork <= 0 {
+		w.recordFull()
+	}
+	for ; count < len(due) && freeWork > 0; count++ {
+		freeWork -= due[count].work
+	}
+	return due[:count]
+}
+
 func (w *commitWindow) recordFull() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

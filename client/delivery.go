@@ -9,7 +9,6 @@ import (
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
-	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -23,16 +22,21 @@ const (
 	signatureCheckTime = 100 * time.Microsecond
 )
 
-// delivery sends signed batches to entry nodes until each has a receipt or cannot execute any more.
+// delivery sends signed batches of one firm to entry nodes until each has a receipt or cannot execute any more.
 // Sending the same bytes again is always safe, so any doubt about a node leads to another one.
 type delivery struct {
 	*job
+	// firm is nil for a draft for which the client holds no key.
+	firm         *firm
+	queue        *firmQueue
+	checked      checkedBlock
 	batches      []*outgoingBatch
 	signingTime  time.Time
 	pendingCount int
 	attempts     []*attempt
 	events       chan attemptEvent
-	// previousNodes holds each node that has had an attempt once, the latest last.
+	lateChecks   chan lateCheck
+	// previousNodes holds each node whose attempt has failed once, the latest last.
 	previousNodes []*node
 	// stallCount makes each further attempt wait longer for an answer, so that resends do not feed an overload.
 	// overdueCount of the stalls were blocks without the batches, and do the same for the wait in blocks.
@@ -42,20 +46,27 @@ type delivery struct {
 	rechecks []*entry
 }
 
-func (j *job) deliverBatches(batches []*outgoingBatch) {
-	d := &delivery{job: j, batches: batches, signingTime: time.Now(), pendingCount: len(batches), events: make(chan attemptEvent)}
+func (j *job) deliverBatches(batches []*outgoingBatch, checked checkedBlock) {
+	d := &delivery{
+		job: j, firm: batches[0].entries[0].findFirm(), queue: batches[0].getQueue(), checked: checked, batches: batches,
+		signingTime: time.Now(), pendingCount: len(batches), events: make(chan attemptEvent), lateChecks: make(chan lateCheck),
+	}
+	ctx, cancel := context.WithCancel(j.lifetime)
+	defer cancel()
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
-	for d.sendDueBatches(); d.pendingCount > 0; {
+	for d.sendDueBatches(ctx); d.pendingCount > 0; {
 		select {
 		case event := <-d.events:
 			d.handleEvent(event)
+		case check := <-d.lateChecks:
+			d.handleLateCheck(check)
 		case <-ticker.C:
 			d.abandonStalledAttempts()
 		case <-j.ctx.Done():
 			d.failPendingBatches()
 		}
-		d.sendDueBatches()
+		d.sendDueBatches(ctx)
 		j.checkLater(d.rechecks, 0)
 		d.rechecks = nil
 	}
@@ -70,7 +81,7 @@ func (j *job) deliverBatches(batches []*outgoingBatch) {
 func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 	now, verifiedHeight := time.Now(), d.chain.getHeight()
 	for _, batch := range d.batches {
-		if batch.isDone || batch.attempt != nil || now.Before(batch.retryTime) {
+		if batch.isDone || batch.attempt != nil || batch.check == isInLateCheck || now.Before(batch.retryTime) {
 			continue
 		}
 		if verifiedHeight > batch.lastHeight && batch.failureCount > 1 {
@@ -82,59 +93,38 @@ func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 	return due
 }
 
-// sendDueBatches sends as many as the upload window of the largest one's firm allows. Batches may exceed
-// its limit twofold, so that they go before further rows are checked.
-func (d *delivery) sendDueBatches() {
-	for due := selectWithinWindows(d.collectDueBatches()); len(due) > 0; {
-		window := &slices.MaxFunc(due, func(a, b *outgoingBatch) int { return len(a.data) - len(b.data) }).getQueue().uploads
-		pendingBytes, limit := window.getUsage()
+// sendDueBatches sends as many as the firm's windows allow. Batches may exceed the limit of the upload
+// window twofold, so that they go before further rows are checked. ctx ends with the delivery.
+func (d *delivery) sendDueBatches(ctx context.Context) {
+	isUnchecked := func(batch *outgoingBatch) bool { return batch.check.isPending() }
+	for due := d.queue.commits.selectFittingBatches(d.collectDueBatches()); len(due) > 0; {
+		pendingBytes, limit := d.queue.uploads.getUsage()
 		if pendingBytes >= 2*limit {
 			return
 		}
-		entryNode := d.selectEntryNode(due)
+		entryNode := d.selectOwnNode(d.firm, d.previousNodes)
+		if entryNode == nil && slices.ContainsFunc(due, isUnchecked) {
+			unchecked := slices.DeleteFunc(slices.Clone(due), func(batch *outgoingBatch) bool { return !isUnchecked(batch) })
+			due = slices.DeleteFunc(due, isUnchecked)
+			d.startLateCheck(ctx, unchecked)
+			continue
+		}
+		if entryNode == nil {
+			entryNode = d.pool.selectEntryNode(d.previousNodes)
+		}
 		count, byteCount := 1, len(due[0].data)
 		for ; count < len(due) && byteCount+len(due[count].data) <= min(entryNode.bodyLimit.getBytes(), int(2*limit)); count++ {
 			byteCount += len(due[count].data)
 		}
-		d.startAttempt(entryNode, due[:count], window.startUpload(byteCount))
+		d.startAttempt(entryNode, due[:count], d.queue.uploads.startUpload(byteCount))
 		due = due[count:]
 	}
-}
-
-// selectWithinWindows deletes those of due that their commit windows cannot take.
-func selectWithinWindows(due []*outgoingBatch) []*outgoingBatch {
-	freeWork := map[*commitWindow]int64{}
-	return slices.DeleteFunc(due, func(batch *outgoingBatch) bool {
-		window := &batch.getQueue().commits
-		work, isKnown := freeWork[window]
-		if !isKnown {
-			if work = window.getLimit() - window.sentWork.Load(); work <= 0 {
-				window.recordFull()
-			}
-		}
-		freeWork[window] = work - batch.work
-		return work <= 0
-	})
-}
-
-// selectEntryNode prefers an own node for the batches of one overloaded firm, because it needs no attestation of another.
-func (d *delivery) selectEntryNode(due []*outgoingBatch) *node {
-	f := due[0].entries[0].findFirm()
-	if f != nil && f.queue.commits.getProgress().isOverloaded() && due[len(due)-1].getQueue() == f.queue {
-		for _, n := range excludeNodes(f.trustedNodes, d.previousNodes) {
-			if n.Firm == f.Firm && n.isHealthy() && !n.isAvoidedAsEntry() {
-				return n
-			}
-		}
-	}
-	return d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.pendingRowCount.Load()))
 }
 
 func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *upload) {
 	if d.counters.submissions.Add(1); due[0].failureCount > 0 {
 		d.counters.resends.Add(1)
 	}
-	d.recordLatestNode(entryNode)
 	answerDelay := (d.pool.getHedgeDelay() + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
 	a := &attempt{
@@ -146,6 +136,7 @@ func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *u
 	}
 	for _, batch := range due {
 		batch.setAttempt(a)
+		a.check = max(a.check, batch.check)
 	}
 	d.attempts = append(d.attempts, a)
 	go d.runAttempt(ctx, a, d.events)
@@ -174,11 +165,12 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		}
 		return
 	}
+	d.recordOwnCheck(a, event.checkedBatches)
 	for _, result := range event.results {
 		if result.err != nil {
 			d.handleFailure(a, result.batch, result.err)
 		} else if !result.batch.isDone && d.fork.Load() == nil {
-			d.handleOutcomes(a, result.batch, result.outcomes, result.claimsRepeat)
+			d.handleOutcomes(a, &result)
 		}
 	}
 	if !a.hasAnswered {
@@ -195,13 +187,23 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	}
 	d.lastErr = err
 	batch.setAttempt(nil)
+	code := getErrorCode(err)
+	if code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && batch.check.isPending() {
+		d.firm.ownChecks.recordFailure()
+		d.replaceBatch(batch)
+		return
+	}
+	// A node whose window is full keeps the batch while it proves its progress. Another one would add to the firm's backlog.
+	if code != zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED || !d.stalls.isDelivering(a.node) || time.Since(d.signingTime) > maxQueueFactor*d.stalls.getReceiptTimeout() {
+		d.recordLatestNode(a.node)
+	}
 	if isPermanent(err) || errors.Is(err, ErrUnauthorized) {
 		batch.refusal, batch.refusingNodes = err, appendNodeOnce(batch.refusingNodes, a.node)
 		batch.refusalCount++
 		a.node.avoidAsEntry()
 		releaseWork(batch.entries...) // The retries last for a reference window, and cost the chain nothing.
 	}
-	switch code := getErrorCode(err); {
+	switch {
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
 		d.handOverToIndex(batch)
 	case errors.Is(err, errBodyTooLarge) && len(batch.entries) > 1 && len(batch.data) > a.node.bodyLimit.getBytes():
@@ -226,6 +228,9 @@ func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 		d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.refusingNodes) {
 		for _, e := range batch.entries {
 			e.refusal = batch.refusal
+			if batch.check == isCheckedByOwnNode || batch.check.isPending() {
+				e.coveredHeight = d.chain.getHeight()
+			}
 			if e.coveredHeight != noHeightLimit {
 				// An earlier submission of the row may have signed any height that the check covered.
 				e.requiredHeight = max(e.requiredHeight, max(e.coveredHeight, e.signingHeight)+types.Height(d.genesis.Parameters.ReferenceWindow))
@@ -235,8 +240,8 @@ func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 	d.rechecks = append(d.rechecks, batch.entries...)
 }
 
-// replaceBatch checks and signs the entries of batch again, in smaller batches. If the refusal was false and both
-// copies of a row are included, the second is a duplicate.
+// replaceBatch checks the entries of batch, and signs the unused ones again. If both copies of a row are included,
+// the second is a duplicate.
 func (d *delivery) replaceBatch(batch *outgoingBatch) {
 	d.markDone(batch)
 	for _, e := range batch.entries {
@@ -253,10 +258,10 @@ func (d *delivery) markDone(batch *outgoingBatch) {
 
 // handleOutcomes handles the verified leaves that attempt a got for batch. A leaf does not name its batch, and any
 // proposer can produce the statuses unauthorized and repeated_batch for a copy of the rows. So those are only claims.
-func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *verify.OutcomeRange, claimsRepeat bool) {
-	header := &outcomes.Confirmation.Header
+func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
+	batch, header := result.batch, &result.outcomes.Confirmation.Header
 	hasStatus := func(status types.Status) bool {
-		return slices.ContainsFunc(outcomes.Outcomes, func(leaf types.Outcome) bool { return leaf.Status == status })
+		return slices.ContainsFunc(result.outcomes.Outcomes[result.offset:][:batch.rowCount], func(leaf types.Outcome) bool { return leaf.Status == status })
 	}
 	switch {
 	case hasStatus(types.StatusUnauthorized):
@@ -271,15 +276,15 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		return
 	}
 	d.markDone(batch)
-	d.stalls.recordReceipts(a, &batch.getQueue().commits, d.signingTime)
+	d.stalls.recordReceipts(a, &d.queue.commits, d.signingTime)
 	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
-	d.rechecks = append(d.rechecks, d.finishBatch(batch, outcomes, claimsRepeat)...)
+	d.rechecks = append(d.rechecks, d.finishBatch(result)...)
 }
 
-// finishBatch reports the results in outcomes, and returns the entries of batch that need another reference check instead.
-func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, claimsRepeat bool) (rechecks []*entry) {
-	offset := 0
-	for _, e := range batch.entries {
+// finishBatch reports the outcomes of result, and returns the entries that need another reference check instead.
+func (j *job) finishBatch(result *batchResult) (rechecks []*entry) {
+	outcomes, offset := result.outcomes, result.offset
+	for _, e := range result.batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
 		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
@@ -291,7 +296,7 @@ func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, c
 			results := e.newResults()
 			for index := range results {
 				results[index] = j.newResult(outcomes, offset+index)
-				results[index].IsRepeat = e.isRepeat(index, &results[index]) || (claimsRepeat && e.lacksOwnSignature())
+				results[index].IsRepeat = e.isRepeat(index, &results[index]) || (result.claimsRepeat && e.lacksOwnSignature())
 			}
 			j.finishEntry(e, results)
 		}
@@ -354,7 +359,7 @@ func (d *delivery) closeAttempt(a *attempt) {
 }
 
 func (d *delivery) failPendingBatches() {
-	cause := joinCause(d.ctx, d.lastErr)
+	cause := d.queue.checks.addLastError(joinCause(d.ctx, d.lastErr))
 	for _, batch := range d.batches {
 		if !batch.isDone {
 			d.markDone(batch)

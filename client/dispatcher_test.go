@@ -65,7 +65,7 @@ func TestSignedBatchesWaitAfterTheWindowHasShrunk(t *testing.T) {
 		batches = append(batches, &outgoingBatch{entries: []*entry{{queue: queue}}, work: 400})
 	}
 	batches[0].setAttempt(new(attempt))
-	if count := len(selectWithinWindows(batches[1:])); count != 2 {
+	if count := len(queue.commits.selectFittingBatches(batches[1:])); count != 2 {
 		t.Errorf("%d batches may be sent, expected 2", count)
 	}
 	if batches[0].setAttempt(nil); queue.commits.sentWork.Load() != 0 {

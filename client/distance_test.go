@@ -1,30 +1,11 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 )
-
-// This test is not parallel: another one can saturate the process, and so add seconds to the round trips that it sets.
-func TestDistantOwnNodeAnswersTheCheckAndANearNodeGetsTheBatch(t *testing.T) {
-	f := newFixture(t, longWindow)
-	f.setFaults(nodeFaults{roundTrip: 200 * time.Millisecond}, 0)
-	c, rowCount := f.newClient(0), 0
-	countMisroutedRequests := func() int64 {
-		return f.nodes[0].submissionCount.Load() + f.nodes[1].checkCount.Load() + f.nodes[2].checkCount.Load() + f.nodes[3].checkCount.Load()
-	}
-	f.waitUntil(func() bool { // The first rows precede the measurement of the round trips.
-		previousCount := countMisroutedRequests()
-		for range 4 {
-			rowCount++
-			f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, fmt.Sprint("row-", rowCount), 1))...)
-		}
-		return countMisroutedRequests() == previousCount
-	})
-}
 
 func TestSecondOwnNodeAnswersChecksWhileTheFirstIsDown(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
@@ -40,3 +41,8 @@ func (c *Client) SetHTTPClient(index int, httpClient *http.Client) {
 
 // EndLinger is Flush without the wait.
 func (c *Client) EndLinger() { c.dispatcher.endLinger() }
+
+// ExpectMisses makes the firm with name submit first whenever an own node is healthy, whatever that node answers.
+func (c *Client) ExpectMisses(name string) {
+	c.firms[name].ownChecks.missTime.advanceTo(time.Now().Add(time.Hour))
+}

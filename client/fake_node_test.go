@@ -50,6 +50,8 @@ type nodeFaults struct {
 	convictedFirms []string
 	// hidesUses calls every reference unused.
 	hidesUses bool
+	// inventsUses refuses every unchecked batch for a used reference, and omitsCheckedIndexes never says that it has checked one.
+	inventsUses, omitsCheckedIndexes bool
 	// checkDelay precedes each reference check. checkError fails it, and rewriteCheck changes its answer.
 	checkDelay   time.Duration
 	checkError   zuvarov1.ErrorCode
@@ -77,6 +79,11 @@ type nodeFaults struct {
 	branch *proofchain.Chain
 }
 
+func (f *nodeFaults) refusesBatch(batch *types.Batch) bool {
+	return f.refusal != nil && (f.refusedFirm == nil || *f.refusedFirm == batch.Signers[0].Firm) &&
+		(f.refusedReference == "" || slices.ContainsFunc(batch.Transfers, func(row types.Transfer) bool { return row.Reference == f.refusedReference }))
+}
+
 func (f *nodeFaults) listWindows() (windows []*zuvarov1.FirmWindow) {
 	for firm := uint32(0); firm < proofchain.FirmCount && f.windowWork > 0; firm++ {
 		windows = append(windows, &zuvarov1.FirmWindow{FirmId: firm, LimitWork: f.windowWork})
@@ -96,7 +103,9 @@ type fakeNode struct {
 	checkCount, submissionCount, proofCount atomic.Int64
 	epochPageCount                          atomic.Int64
 	isKilled                                atomic.Bool
-	checkedBatchCount                       atomic.Int64
+	checkedBatchCount, uncheckedBatchCount  atomic.Int64
+	// withheldBatches were refused because of inventsUses. They require the chain's mutex.
+	withheldBatches []*types.Batch
 }
 
 func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
@@ -187,10 +196,18 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 		if err != nil || types.VerifyBatches(n.chain.ID, []*types.Batch{batch}) != nil {
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
-		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm) &&
-			(faults.refusedReference == "" || slices.ContainsFunc(batch.Transfers, func(row types.Transfer) bool { return row.Reference == faults.refusedReference }))
+		isRefused := faults.refusesBatch(batch)
 		if request.Msg.GetCheckedRule() == types.ReferenceRule {
 			n.checkedBatchCount.Add(1)
+		}
+		if request.Msg.GetRequiresLocalCheck() {
+			if code := n.checkLocally(batch); code != 0 {
+				response.Results = append(response.Results, &zuvarov1.BatchResult{BatchIndex: uint32(index), Error: &zuvarov1.Error{Code: code}})
+				continue
+			}
+			if !isRefused && !faults.omitsCheckedIndexes {
+				response.CheckedBatchIndexes = append(response.CheckedBatchIndexes, uint32(index))
+			}
 		}
 		if faults.forgedStatus != 0 {
 			if faults.forwardsRefused {
@@ -221,6 +238,27 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 		}
 	}
 	return err
+}
+
+// checkLocally returns the code with which requires_local_check refuses batch, or 0.
+func (n *fakeNode) checkLocally(batch *types.Batch) (code zuvarov1.ErrorCode) {
+	n.uncheckedBatchCount.Add(1)
+	faults := n.faults.Load()
+	if time.Sleep(faults.checkDelay); faults.checkError != 0 || faults.firstIndexedHeight > 1 || n.getView().GetHeight() < batch.CheckedHeight {
+		return zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND
+	}
+	n.update(func() {
+		for _, leaf := range getLeaves(batch) {
+			if uses := n.uses[getReferenceKey(leaf)]; len(uses) > 0 && uses[0].Height <= batch.CheckedHeight && !faults.hidesUses {
+				code = zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED
+			}
+		}
+	})
+	if faults.inventsUses {
+		n.update(func() { n.withheldBatches = append(n.withheldBatches, batch) })
+		return zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED
+	}
+	return code
 }
 
 func (n *fakeNode) takeResults(pending map[uint32]*types.Batch) *zuvarov1.SubmitBatchesResponse {

@@ -29,8 +29,8 @@ const (
 // errTooFewEndpoints ends a reference check at once, because no retry can reach a quorum.
 var errTooFewEndpoints = errors.New("the client config lists too few trusted endpoints with a firm")
 
-// getIndexNodes returns the trusted nodes that keep the index of f, and then a few of the others. The nearest healthy own
-// node is first however far it is, because other firms answer only in its absence. The nearest other firms follow.
+// getIndexNodes returns the trusted nodes that keep the index of f, and then a few of the others. The two nearest healthy own
+// nodes are first however far they are, because other firms answer only in its absence. The nearest other firms follow.
 func (f *firm) getIndexNodes() []*node {
 	var listed, unlisted []*node
 	for _, n := range f.trustedNodes {
@@ -43,8 +43,11 @@ func (f *firm) getIndexNodes() []*node {
 	if excess := len(unlisted) - maxUnlistedNodes; excess > 0 {
 		unlisted = unlisted[rand.IntN(excess+1):][:maxUnlistedNodes]
 	}
-	listed = moveToFront(sortByDistance(listed), func(n *node) bool { return n.isOwnedBy(f.Firm) })
-	return append(alternateOperators(moveToFront(listed, (*node).isHealthy)), unlisted...)
+	listed = moveToFront(moveToFront(sortByDistance(listed), func(n *node) bool { return n.isOwnedBy(f.Firm) }), (*node).isHealthy)
+	if len(listed) > 0 {
+		alternateOperators(listed[1:])
+	}
+	return append(listed, unlisted...)
 }
 
 // lookUpReferences makes one pass over the index nodes of f. It fails unless it decides at least one reference.
@@ -65,8 +68,15 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 			}
 			upload.recordAnswer(n.getRoundTrip())
 			// On another branch, a reference that an earlier run paid is unused.
-			_, err = c.chain.compareSavedBlocks(ctx, n, answer.coveredHeight)
-			return answer, err
+			if _, err = c.chain.compareSavedBlocks(ctx, n, answer.coveredHeight); err != nil || !n.isOwnedBy(f.Firm) {
+				return answer, err
+			}
+			if slices.ContainsFunc(answer.firstUses, isUsedPosition) {
+				f.ownChecks.recordFailure()
+			} else {
+				f.ownChecks.missTime.advanceTo(upload.startTime)
+			}
+			return answer, nil
 		},
 	}
 	tally := &referenceTally{quorum: c.getQuorum(f.Firm), referenceCount: len(transfers), provenUses: map[int]types.Position{}}

@@ -37,10 +37,7 @@ func (c *Client) runJob(entries []*entry) {
 	ctx, cancel := context.WithDeadlineCause(c.lifetime, entries[len(entries)-1].deadline, ErrTimeout)
 	defer cancel()
 	j := &job{Client: c, ctx: ctx, startTime: time.Now()}
-	for _, e := range entries {
-		e.recordEarlierUses()
-	}
-	j.checkEntries(entries)
+	j.startEntries(entries)
 	j.steps.Wait()
 }
 
@@ -86,10 +83,9 @@ func (j *job) planChecks(entries []*entry) (checks []*firmCheck, unchecked []*en
 	return checks, unchecked
 }
 
-// checkEntries runs the firms' reference checks in parallel. Checked entries go on together, so that they
-// share requests. They wait for a slow firm for one Linger, or an eighth of the time that they have already taken.
+// checkEntries runs the firms' reference checks in parallel. Each entry goes on once all its firms have answered.
 func (j *job) checkEntries(entries []*entry) {
-	checks, checked := j.planChecks(entries)
+	checks, unchecked := j.planChecks(entries)
 	answers := make(chan *firmCheck, len(checks))
 	for _, check := range checks {
 		go func() {
@@ -97,26 +93,15 @@ func (j *job) checkEntries(entries []*entry) {
 			answers <- check
 		}()
 	}
-	var stragglerTimeout <-chan time.Time
-	for remainingCount := len(checks); remainingCount > 0; {
-		if stragglerTimeout == nil && len(checked) > 0 {
-			stragglerTimeout = time.After(max(j.options.Linger, min(time.Since(j.startTime)/8, maxCheckBackoff)))
-		}
-		select {
-		case check := <-answers:
-			remainingCount--
-			checked = check.appendCheckedEntries(checked)
-		case <-stragglerTimeout:
-			ready := checked
-			j.steps.Go(func() { j.routeEntries(ready) })
-			checked, stragglerTimeout = nil, nil
-		}
+	j.steps.Go(func() { j.routeEntries(unchecked) })
+	for range checks {
+		checked := (<-answers).takeCheckedEntries()
+		j.steps.Go(func() { j.routeEntries(checked) })
 	}
-	j.routeEntries(checked)
 }
 
-// appendCheckedEntries applies the answer, and appends the entries that wait for no other firm.
-func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
+// takeCheckedEntries applies the answer, and returns the entries that wait for no other firm.
+func (f *firmCheck) takeCheckedEntries() (checked []*entry) {
 	for _, e := range f.entries {
 		if e.coveredHeight = min(e.coveredHeight, f.coveredHeight); f.err != nil {
 			e.checkErr = f.err
@@ -132,7 +117,7 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
 	var used, undecided, unconfirmed, postponed []*entry
-	unused := entries[:0]
+	unused, coveredHeight := entries[:0], noHeightLimit
 	for _, e := range entries {
 		switch {
 		case e.checkErr != nil:
@@ -162,7 +147,7 @@ func (j *job) routeEntries(entries []*entry) {
 			if err := e.checkReferenceDamage(); err != nil {
 				j.failEntries(StatusRefused, err, e)
 			} else {
-				unused = append(unused, e)
+				unused, coveredHeight = append(unused, e), min(coveredHeight, e.coveredHeight)
 			}
 		}
 	}
@@ -176,7 +161,7 @@ func (j *job) routeEntries(entries []*entry) {
 	j.postponeEntries(postponed)
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
-		j.signAndDeliver(unused)
+		j.signAndDeliver(unused, coveredHeight, isChecked)
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *Client) monitorNodes() {
 func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
 	c.pool.updateNetworkDelay()
 	selected, _ := rankEntryNodes(c.pool.getEntryCandidates())
-	selected = selected[:min(len(selected), getEntryNodeCount(c.pendingRowCount.Load())+standbyNodeCount)]
+	selected = selected[:min(len(selected), 1+standbyNodeCount)]
 	includesDownNodes := len(selected) < 2 || tickCount%slowProbeFactor == 0
 	if tickCount%slowProbeFactor == 0 {
 		selected = append(selected, c.pool.nodes[tickCount/slowProbeFactor%len(c.pool.nodes)])

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// A client uses one entry node for each rowsPerEntryNode pending rows, up to maxEntryNodes. So a small firm keeps
-	// one connection warm, to its own node if that is near, and a large one does not overload its own machine.
-	rowsPerEntryNode = 4096
-	maxEntryNodes    = 8
 	// standbyNodeCount further nodes are probed: they show when an entry node lags, and are ready to replace it.
 	standbyNodeCount = 2
 	// maxHedgeDelay bounds the adaptive hedge delay.
@@ -24,9 +20,7 @@ type nodePool struct {
 	transports
 	// nodes starts with those that the client's firms operate. The order is otherwise random, so
 	// that different clients use different nodes.
-	nodes []*node
-	// soleFirm is the firm of the client's keys, or empty if they are of several.
-	soleFirm       string
+	nodes          []*node
 	selectionCount atomic.Uint64
 	minHedgeDelay  time.Duration
 	// meanResponseTime is a moving average without the round trips. Both fields are in nanoseconds.
@@ -51,9 +45,6 @@ func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) 
 			return nil, err
 		}
 		pool.nodes = append(pool.nodes, node)
-	}
-	if firmKeys := slices.DeleteFunc(slices.Clone(config.Keys), func(key FirmKey) bool { return key.Firm == "" }); len(firmKeys) == 1 {
-		pool.soleFirm = firmKeys[0].Firm
 	}
 	rand.Shuffle(len(pool.nodes), func(i, j int) { pool.nodes[i], pool.nodes[j] = pool.nodes[j], pool.nodes[i] })
 	pool.nodes = moveToFront(pool.nodes, func(n *node) bool {
@@ -93,68 +84,6 @@ func (n *node) isTrustedBy(firm string) bool {
 func (p *nodePool) getTrustedNodes(firm string) []*node {
 	nodes := moveToFront(p.nodes, func(n *node) bool { return n.isOwnedBy(firm) })
 	return alternateOperators(slices.DeleteFunc(nodes, func(n *node) bool { return !n.isTrustedBy(firm) }))
-}
-
-// getEntryNodeCount returns how many entry nodes share the batches of a client with pendingRowCount rows.
-func getEntryNodeCount(pendingRowCount int64) int {
-	return int(min(1+pendingRowCount/rowsPerEntryNode, maxEntryNodes))
-}
-
-// getEntryCandidates returns the healthy nodes. It includes avoided ones only if no other is healthy.
-func (p *nodePool) getEntryCandidates() []*node {
-	var nodes, avoided []*node
-	for _, n := range p.nodes {
-		switch {
-		case !n.isHealthy():
-		case n.isAvoidedAsEntry():
-			avoided = append(avoided, n)
-		default:
-			nodes = append(nodes, n)
-		}
-	}
-	if len(nodes) == 0 {
-		return avoided
-	}
-	return nodes
-}
-
-// rankEntryNodes returns candidates in order of preference, of which the first nearCount are equally near.
-// Among those, a node that has ever refused or withheld a batch comes after the others.
-func rankEntryNodes(candidates []*node) (nodes []*node, nearCount int) {
-	near, far := splitByDistance(candidates)
-	slices.SortStableFunc(alternateOperators(near), func(a, b *node) int { return a.getEntryPenaltyEnd().Compare(b.getEntryPenaltyEnd()) })
-	return append(near, far...), len(near)
-}
-
-// selectEntryNode rotates through the best nodeCount near nodes, or through all nodes if none is healthy. previousNodes
-// have had the same batches, the latest last. It returns one of them only once the avoided nodes have had the
-// batches too, because a node that was slow once may be the only one that works.
-func (p *nodePool) selectEntryNode(previousNodes []*node, nodeCount int) *node {
-	nodes := p.getEntryCandidates()
-	if len(nodes) == 0 {
-		nodes, nodeCount = p.nodes, len(p.nodes)
-	}
-	candidates := excludeNodes(nodes, previousNodes)
-	if len(candidates) == 0 {
-		candidates = slices.DeleteFunc(excludeNodes(p.nodes, previousNodes), func(n *node) bool { return !n.isHealthy() || !n.isAvoidedAsEntry() })
-	}
-	if len(candidates) == 0 {
-		return findLeastRecentNode(nodes, previousNodes)
-	}
-	candidates, nearCount := rankEntryNodes(candidates)
-	if !candidates[0].isOwnedBy(p.soleFirm) {
-		nodeCount = max(nodeCount, 2) // If that firm withholds batches, those of the second node overtake them.
-	}
-	return candidates[p.selectionCount.Add(1)%uint64(min(nearCount, nodeCount))]
-}
-
-// findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.
-func findLeastRecentNode(entryNodes, previousNodes []*node) *node {
-	return previousNodes[slices.IndexFunc(previousNodes, func(n *node) bool { return n.isHealthy() || slices.Contains(entryNodes, n) })]
-}
-
-func excludeNodes(nodes, excludedNodes []*node) []*node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excludedNodes, n) })
 }
 
 // recordResponseTime updates the moving average with an answer of n. An update that loses a race is dropped.

@@ -15,10 +15,10 @@ func TestResendsReachEveryHealthyNodeInTurnAndAvoidedOnesLast(t *testing.T) {
 	var d delivery
 	var selected []*node
 	for range 8 {
-		n := pool.selectEntryNode(d.previousNodes, maxEntryNodes)
+		n := pool.selectEntryNode(d.previousNodes)
 		d.recordLatestNode(n)
 		selected = append(selected, n)
-		pool.selectEntryNode(nil, maxEntryNodes) // Another delivery advances the shared rotation.
+		pool.selectEntryNode(nil) // Another delivery advances the shared rotation.
 	}
 	if len(d.previousNodes) != 4 || slices.Contains(selected, down) || selected[3] != avoided || !slices.Equal(selected[:4], selected[4:]) {
 		t.Errorf("selected %v among %v, expected two passes over the last three nodes and then the first", selected, pool.nodes)
@@ -31,28 +31,39 @@ func newMeasuredNode(firm string, roundTrip time.Duration) *node {
 	return n
 }
 
-func TestEntryNodesAreNearAndOfMoreOperatorsAsTheLoadGrows(t *testing.T) {
+func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *testing.T) {
 	const ms = time.Millisecond
 	farOwn, own, secondOwn := newMeasuredNode("own", 80*ms), newMeasuredNode("own", 9*ms), newMeasuredNode("own", 2*ms)
-	far, near := newMeasuredNode("far", 40*ms), newMeasuredNode("near", ms)
-	pool := &nodePool{soleFirm: "own", nodes: []*node{farOwn, own, secondOwn, far, new(node), near}}
-	requireSelection := func(pendingRowCount int64, expected ...*node) {
+	far, near, secondNear := newMeasuredNode("far", 40*ms), newMeasuredNode("near", ms), newMeasuredNode("second", ms)
+	c := &Client{pool: &nodePool{nodes: []*node{farOwn, own, secondOwn, far, new(node), near, secondNear}}}
+	f := &firm{ownNodes: c.pool.nodes[:3], queue: newFirmQueue(nil, nil, 1)}
+	requireSelection := func(activeWork int64, expected ...*node) {
 		t.Helper()
-		pool.selectionCount.Store(math.MaxUint64)
+		f.queue.commits.activeWork.Store(activeWork)
+		f.selectionCount.Store(math.MaxUint64)
+		c.pool.selectionCount.Store(math.MaxUint64)
 		for index := range 2 * len(expected) {
-			if n := pool.selectEntryNode(nil, getEntryNodeCount(pendingRowCount)); n != expected[index%len(expected)] {
-				t.Fatalf("selection %d at %d pending rows is node %d", index, pendingRowCount, slices.Index(pool.nodes, n))
+			n := c.selectOwnNode(f, nil)
+			if n == nil {
+				n = c.pool.selectEntryNode(nil)
+			}
+			if n != expected[index%len(expected)] {
+				t.Fatalf("selection %d at a work of %d is node %d", index, activeWork, slices.Index(c.pool.nodes, n))
 			}
 		}
 	}
 	requireSelection(1, own)
-	requireSelection(rowsPerEntryNode, own, near)
-	requireSelection(1<<20, own, near, secondOwn)
+	requireSelection(workPerOwnNode, own, secondOwn)
+	requireSelection(1<<20, own, secondOwn)
 	own.avoidAsEntryUntil = time.Now().Add(-time.Second)
-	requireSelection(1, near, secondOwn)
-	for _, n := range []*node{own, secondOwn, near} {
-		n.markDown(0)
-	}
+	requireSelection(1, secondOwn)
+	own.markDown(0)
+	secondOwn.avoidAsEntry()
+	requireSelection(1<<20, farOwn)
+	farOwn.markDown(0)
+	requireSelection(1<<20, near, secondNear)
+	near.markDown(0)
+	secondNear.markDown(0)
 	requireSelection(1<<20, far)
 }
 

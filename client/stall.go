@@ -47,6 +47,11 @@ func (s *stallDetector) getReceiptTimeout() time.Duration {
 	return 2*s.blockInterval + receiptProcessingTime + receiptRoundTripCount*time.Duration(s.pool.networkDelay.Load())
 }
 
+// isDelivering reports whether n has sent receipts within the receipt timeout.
+func (s *stallDetector) isDelivering(n *node) bool {
+	return time.Since(n.receiptTime.getTime()) < s.getReceiptTimeout()
+}
+
 func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow, signingTime time.Time) {
 	now := time.Now()
 	a.hasReceipts = true
@@ -60,14 +65,14 @@ func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow, signing
 
 // findStall judges a, which isFirst if no earlier attempt of its delivery has stalled. hasMissedBlocks says that the chain has reached a.overdueHeight.
 func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) stall {
-	queues, answerDelay := a.listPendingQueues(), a.answerDelay
+	window, answerDelay, isPending := &a.batches[0].getQueue().commits, a.answerDelay, a.hasPendingBatch()
 	// Nodes answer late and fail probes in an overload, and a fast failover gains nothing for rows that wait anyway.
-	isOverloaded := len(queues) > 0 && !slices.ContainsFunc(queues, func(q *firmQueue) bool { return !q.commits.getProgress().isOverloaded() })
+	isOverloaded := isPending && window.getProgress().isOverloaded()
 	if isOverloaded {
 		answerDelay = max(answerDelay, s.getReceiptTimeout())
 	}
 	isDue := time.Since(a.sendTime) > answerDelay
-	isOmitted := isDue && slices.ContainsFunc(queues, func(q *firmQueue) bool { return s.isOmitted(a, &q.commits, isFirst, hasMissedBlocks) })
+	isOmitted := isDue && isPending && s.isOmitted(a, window, isFirst, hasMissedBlocks)
 	if !isOmitted {
 		a.omissionTime = time.Time{}
 	} else if a.omissionTime.IsZero() {
@@ -90,7 +95,7 @@ func (s *stallDetector) isNodeDown(a *attempt) bool {
 	return !a.node.isHealthy() && !mayBeBusy && slices.ContainsFunc(s.pool.nodes, (*node).isHealthy)
 }
 
-// isOmitted reports whether the batches of a that belong to the firm of window should have their receipts.
+// isOmitted reports whether the batches of a, whose firm has window, should have their receipts.
 func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, hasMissedBlocks bool) bool {
 	age, timeout, progress := time.Since(a.sendTime), s.getReceiptTimeout(), window.getProgress()
 	// Heights alone mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.

@@ -119,10 +119,11 @@ func (c *submission) addWindowFirm(signer types.Signer) {
 	}
 }
 
-// newResponse returns a message with the current windows and no result.
+// newResponse returns a message with the current windows, the batches that were checked since the last one, and no result.
 func (c *submission) newResponse() *zuvarov1.SubmitBatchesResponse {
 	usages, targetDelay := c.Bundler.GetUsages(c.windowFirms)
-	response := &zuvarov1.SubmitBatchesResponse{TargetDelayMs: uint32(targetDelay.Milliseconds())}
+	response := &zuvarov1.SubmitBatchesResponse{TargetDelayMs: uint32(targetDelay.Milliseconds()), CheckedBatchIndexes: c.checkedIndexes}
+	c.checkedIndexes = nil
 	for index, usage := range usages {
 		response.Windows = append(response.Windows, &zuvarov1.FirmWindow{
 			FirmId: uint32(c.windowFirms[index]), LimitWork: uint64(usage.LimitWork), AdmittedWork: uint64(usage.AdmittedWork), QueuedWork: uint64(usage.QueuedWork),
@@ -155,6 +156,12 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	}
 	if err := c.getReferenceError(ctx, batch); err != nil {
 		return err
+	}
+	if c.requiresLocalCheck {
+		if slices.ContainsFunc(batch.ListRowFirms(), func(firm types.FirmID) bool { return !slices.Contains(batch.check.locallyCheckedFirms, firm) }) {
+			return newError(codeNodeBehind, "requires_local_check is set, but this node's index does not cover every firm of the batch up to height %d", batch.CheckedHeight)
+		}
+		c.checkedIndexes = append(c.checkedIndexes, uint32(batch.requestIndex))
 	}
 	var err error
 	batch.ticket, batch.ownsTicket, err = c.session.SubmitBatch(batch.Batch, batch.check.locallyCheckedFirms)

@@ -11,6 +11,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// maxMergedRows ends a merged result, so that it stays far below maxResultMessageBytes.
+const maxMergedRows = 8192
+
 // firstUse is the outcome that used the reference of a row.
 type firstUse struct {
 	row      int
@@ -35,11 +38,42 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	}
 	c.addReceiptBlock(batch, block)
 	batch.isRepeat = !batch.ownsTicket || !c.session.HasBundled(batch.ticket, block.FindBundle(batch.ID))
-	batch.outcomes = &zuvarov1.BatchOutcomes{
-		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}), IsRepeat: batch.isRepeat,
-		Statuses: statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),
-	}
+	batch.outcomes = proveOutcomeRange(block, first, count)
+	batch.outcomes.IsRepeat = batch.isRepeat
 	return nil
+}
+
+func proveOutcomeRange(block *history.Block, first, count int) *zuvarov1.BatchOutcomes {
+	return &zuvarov1.BatchOutcomes{
+		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}), Statuses: block.Results.GetStatuses(first, count),
+		Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),
+	}
+}
+
+// selectMergeableBatches returns the longest prefix of committed that one result can cover, which may be empty. Its batches follow
+// each other in the request and in block, and need neither is_repeat nor first outcomes.
+func (c *submission) selectMergeableBatches(committed []*submittedBatch, block *history.Block) []*submittedBatch {
+	start, rowCount := committed[0].position, 0
+	for index, batch := range committed {
+		if !c.acceptsMergedResults || !batch.hasOneSubmitter() || batch.Kind == types.ActionBatch || rowCount >= maxMergedRows ||
+			batch.requestIndex != committed[0].requestIndex+index || batch.position != (types.Position{Height: start.Height, Index: start.Index + uint32(rowCount)}) ||
+			slices.Contains(block.Results.GetStatuses(int(batch.position.Index), batch.GetRowCount()), byte(types.StatusDuplicateReference)) {
+			return committed[:index]
+		}
+		rowCount += batch.GetRowCount()
+	}
+	return committed
+}
+
+// proveMergedBatches decides the result of selectMergeableBatches with one range proof.
+func (c *submission) proveMergedBatches(batches []*submittedBatch, block *history.Block) {
+	first, last := batches[0], batches[len(batches)-1]
+	outcomes := proveOutcomeRange(block, int(first.position.Index), int(last.position.Index-first.position.Index)+last.GetRowCount())
+	outcomes.FurtherBatchCount = uint32(len(batches) - 1)
+	c.addReceiptBlock(first, block)
+	for _, batch := range batches {
+		batch.outcomes, batch.receiptHeights, batch.isMerged = outcomes, first.receiptHeights, batch != first
+	}
 }
 
 func (c *submission) addReceiptBlock(batch *submittedBatch, block *history.Block) {

@@ -42,6 +42,8 @@ type submittedBatch struct {
 	// The batch is decided once err or outcomes is set.
 	err      error
 	outcomes *zuvarov1.BatchOutcomes
+	// isMerged says that outcomes is that of an earlier batch, whose result covers this one.
+	isMerged bool
 	// firstUses holds the rows whose reference was used before.
 	firstUses []firstUse
 	// receiptHeights are the heights whose confirm certificates must precede the result.
@@ -66,8 +68,12 @@ type submission struct {
 	blocks map[types.Height]*receiptBlock
 	// remainingProofCount further first outcomes get a proof.
 	remainingProofCount int
-	// areReferencesChecked is the caller's statement that makes a lookup on other nodes unnecessary.
+	// areReferencesChecked says that the caller has checked for damage, and that a lookup on other nodes is unnecessary or unwanted.
 	areReferencesChecked bool
+	// requiresLocalCheck and acceptsMergedResults are those of the request.
+	requiresLocalCheck, acceptsMergedResults bool
+	// checkedIndexes are the checked_batch_indexes of the next response.
+	checkedIndexes []uint32
 	// refusesOnlyExponents is set for a caller that states a check without a rule. It can neither mark a
 	// reference of another damaged form as genuine, nor send the other rows of its batch again.
 	refusesOnlyExponents bool
@@ -99,7 +105,8 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	defer context.AfterFunc(callerContext, endIfClosed)()
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
-		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, refusesOnlyExponents: request.ReferencesChecked,
+		areReferencesChecked: request.CheckedRule >= types.ReferenceRule || request.RequiresLocalCheck, refusesOnlyExponents: request.ReferencesChecked,
+		requiresLocalCheck: request.RequiresLocalCheck, acceptsMergedResults: request.AcceptsMergedResults,
 		finishedChecks: make(chan *firmCheck), session: s.Bundler.OpenSession(getCall(ctx).connection.name),
 	}
 	defer call.session.Close()
@@ -157,15 +164,21 @@ func (c *submission) examineBatches(ctx context.Context, height types.Height) {
 		}
 	}
 	// Each block is read once, and the latest first, while it is still in memory.
-	slices.SortFunc(committed, func(left, right *submittedBatch) int { return right.position.Compare(left.position) })
+	slices.SortFunc(committed, func(left, right *submittedBatch) int {
+		return cmp.Or(cmp.Compare(right.position.Height, left.position.Height), cmp.Compare(left.position.Index, right.position.Index))
+	})
 	var block *history.Block
-	for _, batch := range committed {
+	for index, batch := range committed {
 		batch.runStep(ctx, func() (err error) {
 			if block == nil || block.GetHeight() != batch.position.Height {
 				block = nil // It must not stay in memory during the wait for a turn.
 				if block, err = c.readBlock(ctx, batch.position.Height); err != nil {
 					return err
 				}
+			}
+			if merged := c.selectMergeableBatches(committed[index:], block); len(merged) > 0 {
+				c.proveMergedBatches(merged, block)
+				return nil
 			}
 			return c.proveBatch(ctx, batch, block, int(batch.position.Index))
 		})
@@ -261,13 +274,15 @@ func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submi
 			return false
 		}
 		if batch.err == nil {
-			c.metrics.outcomeCount.Add(float64(len(batch.outcomes.Statuses)))
+			c.metrics.outcomeCount.Add(float64(batch.GetRowCount()))
 			c.metrics.receiptLatency.Observe(elapsed.Seconds())
 		}
 		if batch.ticket == nil && batch.Batch != nil {
 			c.session.CancelReservation(batch.Batch)
 		}
-		finished = append(finished, batch)
+		if !batch.isMerged {
+			finished = append(finished, batch)
+		}
 		return true
 	})
 	return finished, wakeDelay

@@ -35,9 +35,15 @@ type SubmitBatchesRequest struct {
 	// The reference_rule under which the signers found every row unused up to its batch's checked height, on this
 	// chain and on its predecessors, and found no reference damaged. Unless it is the node's rule or a later one,
 	// the node checks all of that, if need be on other nodes.
-	CheckedRule   uint32 `protobuf:"varint,5,opt,name=checked_rule,json=checkedRule,proto3" json:"checked_rule,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckedRule uint32 `protobuf:"varint,5,opt,name=checked_rule,json=checkedRule,proto3" json:"checked_rule,omitempty"`
+	// Makes the call a reference check too. The caller has found no reference damaged, and has looked none up. The node
+	// refuses a batch with ERROR_CODE_NODE_BEHIND unless its own index decides every row, and asks no other node.
+	RequiresLocalCheck bool `protobuf:"varint,6,opt,name=requires_local_check,json=requiresLocalCheck,proto3" json:"requires_local_check,omitempty"`
+	// Lets one result cover several batches; see BatchOutcomes.further_batch_count. The node then leaves is_repeat
+	// unset for a version 2 batch of one signer, so do not set it for a batch that another process has signed.
+	AcceptsMergedResults bool `protobuf:"varint,7,opt,name=accepts_merged_results,json=acceptsMergedResults,proto3" json:"accepts_merged_results,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesRequest) Reset() {
@@ -105,6 +111,20 @@ func (x *SubmitBatchesRequest) GetCheckedRule() uint32 {
 	return 0
 }
 
+func (x *SubmitBatchesRequest) GetRequiresLocalCheck() bool {
+	if x != nil {
+		return x.RequiresLocalCheck
+	}
+	return false
+}
+
+func (x *SubmitBatchesRequest) GetAcceptsMergedResults() bool {
+	if x != nil {
+		return x.AcceptsMergedResults
+	}
+	return false
+}
+
 type SubmitBatchesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks that the results refer to, except those sent in an earlier message of this stream.
@@ -115,8 +135,11 @@ type SubmitBatchesResponse struct {
 	Windows []*FirmWindow `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
 	// The time from admission to commit above which the node shrinks its windows.
 	TargetDelayMs uint32 `protobuf:"varint,4,opt,name=target_delay_ms,json=targetDelayMs,proto3" json:"target_delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With requires_local_check: the batches whose references the node has found unused up to their checked heights
+	// since the previous message. For them, it is what an answer of CheckReferences would be.
+	CheckedBatchIndexes []uint32 `protobuf:"varint,5,rep,packed,name=checked_batch_indexes,json=checkedBatchIndexes,proto3" json:"checked_batch_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesResponse) Reset() {
@@ -175,6 +198,13 @@ func (x *SubmitBatchesResponse) GetTargetDelayMs() uint32 {
 		return x.TargetDelayMs
 	}
 	return 0
+}
+
+func (x *SubmitBatchesResponse) GetCheckedBatchIndexes() []uint32 {
+	if x != nil {
+		return x.CheckedBatchIndexes
+	}
+	return nil
 }
 
 // FirmWindow is the flow control of one firm at one node, in the units of work of docs/formats.md.
@@ -343,9 +373,12 @@ type BatchOutcomes struct {
 	// The node's claim, without a proof, that another call submitted the same bytes first. Honest nodes
 	// leave it unset for at most one call. The only signer of a version 2 batch does not need it: the nonce makes
 	// the batch its own.
-	IsRepeat      bool `protobuf:"varint,5,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRepeat bool `protobuf:"varint,5,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// With accepts_merged_results: how many of the next batches of the request follow this one in the block. They get no
+	// result of their own, and statuses, salts and proof cover the rows of all. Each is a version 2 batch of one signer.
+	FurtherBatchCount uint32 `protobuf:"varint,6,opt,name=further_batch_count,json=furtherBatchCount,proto3" json:"further_batch_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchOutcomes) Reset() {
@@ -411,6 +444,13 @@ func (x *BatchOutcomes) GetIsRepeat() bool {
 		return x.IsRepeat
 	}
 	return false
+}
+
+func (x *BatchOutcomes) GetFurtherBatchCount() uint32 {
+	if x != nil {
+		return x.FurtherBatchCount
+	}
+	return 0
 }
 
 // FirstOutcome is the first use of the reference of a row.
@@ -2051,19 +2091,22 @@ var File_zuvaro_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xdc\x01\n" +
+	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xc4\x02\n" +
 	"\x14SubmitBatchesRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x129\n" +
 	"\x19omit_first_outcome_proofs\x18\x03 \x01(\bR\x16omitFirstOutcomeProofs\x12-\n" +
 	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\x12!\n" +
-	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\"\xd5\x01\n" +
+	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\x120\n" +
+	"\x14requires_local_check\x18\x06 \x01(\bR\x12requiresLocalCheck\x124\n" +
+	"\x16accepts_merged_results\x18\a \x01(\bR\x14acceptsMergedResults\"\x89\x02\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\x12/\n" +
 	"\awindows\x18\x03 \x03(\v2\x15.zuvaro.v1.FirmWindowR\awindows\x12&\n" +
-	"\x0ftarget_delay_ms\x18\x04 \x01(\rR\rtargetDelayMs\"\x8a\x01\n" +
+	"\x0ftarget_delay_ms\x18\x04 \x01(\rR\rtargetDelayMs\x122\n" +
+	"\x15checked_batch_indexes\x18\x05 \x03(\rR\x13checkedBatchIndexes\"\x8a\x01\n" +
 	"\n" +
 	"FirmWindow\x12\x17\n" +
 	"\afirm_id\x18\x01 \x01(\rR\x06firmId\x12\x1d\n" +
@@ -2077,13 +2120,14 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"batchIndex\x124\n" +
 	"\boutcomes\x18\x02 \x01(\v2\x18.zuvaro.v1.BatchOutcomesR\boutcomes\x12&\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.zuvaro.v1.ErrorR\x05error\x12>\n" +
-	"\x0efirst_outcomes\x18\x04 \x03(\v2\x17.zuvaro.v1.FirstOutcomeR\rfirstOutcomes\"\xb0\x01\n" +
+	"\x0efirst_outcomes\x18\x04 \x03(\v2\x17.zuvaro.v1.FirstOutcomeR\rfirstOutcomes\"\xe0\x01\n" +
 	"\rBatchOutcomes\x12:\n" +
 	"\x0efirst_position\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\rfirstPosition\x12\x1a\n" +
 	"\bstatuses\x18\x02 \x01(\fR\bstatuses\x12\x14\n" +
 	"\x05salts\x18\x03 \x01(\fR\x05salts\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x1b\n" +
-	"\tis_repeat\x18\x05 \x01(\bR\bisRepeat\"\x8b\x01\n" +
+	"\tis_repeat\x18\x05 \x01(\bR\bisRepeat\x12.\n" +
+	"\x13further_batch_count\x18\x06 \x01(\rR\x11furtherBatchCount\"\x8b\x01\n" +
 	"\fFirstOutcome\x12\x1b\n" +
 	"\trow_index\x18\x01 \x01(\rR\browIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12-\n" +

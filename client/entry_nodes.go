@@ -1,0 +1,100 @@
+package client
+
+import (
+	"slices"
+)
+
+const (
+	// A firm uses one of its own nodes for each workPerOwnNode in its commit window. So a small firm keeps one
+	// connection warm, and a large one spreads the work of an entry node.
+	workPerOwnNode = 16_384
+	// foreignEntryNodeCount other nodes take turns. If one withholds batches, those of the second overtake them.
+	foreignEntryNodeCount = 2
+)
+
+// getEntryFilter returns the test of whether an own node of f should get its batches. A node fails probes in an
+// overload, and moving that backlog to other firms would add their attestation requests to the load.
+func (c *Client) getEntryFilter(f *firm) func(*node) bool {
+	isOverloaded := f.queue.commits.getProgress().isOverloaded()
+	return func(n *node) bool {
+		return !n.isAvoidedAsEntry() && (n.isHealthy() || (isOverloaded && !n.isStopped.Load() && c.stalls.isDelivering(n)))
+	}
+}
+
+// selectOwnNode returns a nearest own node of f, which may be nil, that is not among failedNodes. However far it is, it is
+// no slower than another firm's node, which would have to ask it for an attestation. It returns nil if there is none.
+func (c *Client) selectOwnNode(f *firm, failedNodes []*node) *node {
+	if f == nil {
+		return nil
+	}
+	isUsable := c.getEntryFilter(f)
+	nodes, nearCount := rankEntryNodes(slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
+		return !isUsable(n) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes)
+	}))
+	if len(nodes) == 0 {
+		return nil
+	}
+	return nodes[f.selectionCount.Add(1)%uint64(min(int64(nearCount), 1+f.queue.commits.activeWork.Load()/workPerOwnNode))]
+}
+
+// mayHaveFailedWith reports whether one of failedNodes is down and has the operator of n, and so may share its machine.
+func (n *node) mayHaveFailedWith(failedNodes []*node) bool {
+	return n.Firm != "" && slices.ContainsFunc(failedNodes, func(failed *node) bool { return failed.Firm == n.Firm && !failed.isHealthy() })
+}
+
+// getEntryCandidates returns the healthy nodes. It includes avoided ones only if no other is healthy.
+func (p *nodePool) getEntryCandidates() []*node {
+	var nodes, avoided []*node
+	for _, n := range p.nodes {
+		switch {
+		case !n.isHealthy():
+		case n.isAvoidedAsEntry():
+			avoided = append(avoided, n)
+		default:
+			nodes = append(nodes, n)
+		}
+	}
+	if len(nodes) == 0 {
+		return avoided
+	}
+	return nodes
+}
+
+// rankEntryNodes returns candidates in order of preference, of which the first nearCount are equally near.
+// Among those, a node that has ever refused or withheld a batch comes after the others.
+func rankEntryNodes(candidates []*node) (nodes []*node, nearCount int) {
+	near, far := splitByDistance(candidates)
+	slices.SortStableFunc(alternateOperators(near), func(a, b *node) int { return a.getEntryPenaltyEnd().Compare(b.getEntryPenaltyEnd()) })
+	return append(near, far...), len(near)
+}
+
+// selectEntryNode rotates through the best near nodes of any firm, or through all nodes if none is healthy. previousNodes
+// have had the same batches, the latest last. It returns one of them only once the avoided nodes have had the
+// batches too, because a node that was slow once may be the only one that works.
+func (p *nodePool) selectEntryNode(previousNodes []*node) *node {
+	nodes, nodeCount := p.getEntryCandidates(), foreignEntryNodeCount
+	if len(nodes) == 0 {
+		nodes, nodeCount = p.nodes, len(p.nodes)
+	}
+	candidates := excludeNodes(nodes, previousNodes)
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(excludeNodes(p.nodes, previousNodes), func(n *node) bool { return !n.isHealthy() || !n.isAvoidedAsEntry() })
+	}
+	if len(candidates) == 0 {
+		return findLeastRecentNode(nodes, previousNodes)
+	}
+	if others := slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.mayHaveFailedWith(previousNodes) }); len(others) > 0 {
+		candidates = others
+	}
+	candidates, nearCount := rankEntryNodes(candidates)
+	return candidates[p.selectionCount.Add(1)%uint64(min(nearCount, nodeCount))]
+}
+
+// findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.
+func findLeastRecentNode(entryNodes, previousNodes []*node) *node {
+	return previousNodes[slices.IndexFunc(previousNodes, func(n *node) bool { return n.isHealthy() || slices.Contains(entryNodes, n) })]
+}
+
+func excludeNodes(nodes, excludedNodes []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excludedNodes, n) })
+}
