@@ -35,7 +35,7 @@ A model read its journal, its closing note, and its changes to existing Go and T
 | A resend tries other nodes of a failed machine; a new client asks other firms before its second own node | Fixed later; see [submit-first](submit-first.md#choice-of-the-entry-node). Its fixes were not tried: they are speed work, and a resend through another firm now needs attestations |
 | A handshake flood adds 0.4 s; queues and partial messages are bounded for each peer, not each firm; `ListGroups` has no pages, and is charged afterwards | `ListGroups` is [fixed](list-groups-charged-afterwards.md). The rest is open as `resources-not-shared-by-firm`, and no fix was tried. A handshake precedes any credential |
 | A snapshot's size is rounded up to a chunk | Not in this code, by reading: a download is limited to exactly the offered size |
-| The black-box checker only counts unanswered reads | [Fixed in part](checks-pass-without-coverage.md): `checker-accepts-unanswered-reads` |
+| The black-box checker only counts unanswered reads | [Fixed](checks-pass-without-coverage.md) |
 | The upgrade check exits with 0 if the git history lacks a release | [Fixed in part](checks-pass-without-coverage.md): `shallow-clone-skips-upgrade-check` |
 
 | Not ported | Why |

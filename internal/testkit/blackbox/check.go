@@ -70,8 +70,8 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	if len(c.executions) == 0 || len(record.Reads) == 0 || len(audits) == 0 {
 		c.addViolation(CompleteRecord, "%d executions, %d reads and %d audits, expected some of each", len(c.executions), len(record.Reads), len(audits))
 	}
-	if count := c.Counts["target_reads_unanswered"]; count > 0 && c.Counts["target_reads"] == 0 {
-		c.addViolation(CompleteRecord, "%d reads of target firms failed, and no balance read or lookup of theirs has an answer", count)
+	for _, description := range record.UnansweredReads {
+		c.addViolation(CompleteRecord, "a read of a target firm has no answer: %s", description)
 	}
 	return c.Report, nil
 }

@@ -96,11 +96,12 @@ func TestEveryDoctoredRecordIsCaught(t *testing.T) {
 		"offense is committed twice": {OffenseCommitsOnce, "again", func(f *fixture) {
 			f.alterBlocks(func(block *StoredBlock) { block.Evidence = append(block.Evidence, block.Evidence[0]) })
 		}},
-		"acknowledgement within an outage": {QuorumRequired, "reference 6", func(f *fixture) { f.Submissions[lastIndex].End = 9 * time.Second }},
-		"unknown is never resolved":        {CompleteRecord, "no definite outcome", func(f *fixture) { *f.getAnswer(resendIndex) = *f.getAnswer(timedOutIndex) }},
-		"no final balances":                {CompleteRecord, "final balances", func(f *fixture) { f.FinalBalances = nil }},
-		"no reads":                         {CompleteRecord, "0 reads", func(f *fixture) { f.Reads = nil }},
-		"too few evidence lists":           {CompleteRecord, "their evidence", func(f *fixture) { f.EvidenceLists = f.EvidenceLists[1:] }},
+		"acknowledgement within an outage":       {QuorumRequired, "reference 6", func(f *fixture) { f.Submissions[lastIndex].End = 9 * time.Second }},
+		"unknown is never resolved":              {CompleteRecord, "no definite outcome", func(f *fixture) { *f.getAnswer(resendIndex) = *f.getAnswer(timedOutIndex) }},
+		"no final balances":                      {CompleteRecord, "final balances", func(f *fixture) { f.FinalBalances = nil }},
+		"no reads":                               {CompleteRecord, "0 reads", func(f *fixture) { f.Reads = nil }},
+		"read of a target firm stays unanswered": {CompleteRecord, "has no answer", func(f *fixture) { f.UnansweredReads = []string{"timeout"} }},
+		"too few evidence lists":                 {CompleteRecord, "their evidence", func(f *fixture) { f.EvidenceLists = f.EvidenceLists[1:] }},
 		"receipt signed by exactly two thirds": {ValidReceipts, "certificates", func(f *fixture) {
 			f.alterLastReceipt(func(file *verify.ProofFile) {
 				file.Commit = f.chain.SignCommit(&file.Header, f.chain.Genesis.Validators, 0, 1)

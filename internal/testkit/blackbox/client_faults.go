@@ -56,6 +56,8 @@ type clientFaults struct {
 	uncheckedOperations chan uncheckedOperation
 	uncheckedCalls      sync.WaitGroup
 	uncheckedError      atomic.Pointer[error]
+	// failedReads is guarded by the mutex of Recorder.
+	failedReads []targetRead
 }
 
 // targetFirm is a firm that the faulty firm indexes. Its client holds only its key, and trusts every endpoint.

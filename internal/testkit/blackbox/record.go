@@ -27,6 +27,8 @@ type Record struct {
 	Submissions   []*Submission
 	Reads         []Read
 	Listings      []Listing
+	// UnansweredReads describes each read of a target firm that still failed after the load.
+	UnansweredReads []string
 	// Receipts holds one file for each distinct pair of certificates, and every file whose outcome or
 	// Merkle proof the recorder rejected. CheckedReceiptCount also counts those that it discarded.
 	Receipts            []Receipt

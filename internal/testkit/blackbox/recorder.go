@@ -46,6 +46,8 @@ type Recorder struct {
 	options      RecordOptions
 	clientConfig client.Config
 	assets       []types.Asset
+	// hasStatements is set if the nodes serve statements and past balances.
+	hasStatements bool
 	// clients[0] has a short timeout, so that every stall produces unknown answers.
 	clients  []*client.Client
 	receipts *receiptCollector
@@ -115,6 +117,7 @@ func (r *Recorder) loadGenesis() error {
 	if err != nil {
 		return err
 	}
+	r.hasStatements = home.Config.Index.Statements
 	file, err := os.Open(home.Config.AccountsFile)
 	if err != nil {
 		return err
@@ -137,7 +140,7 @@ func (r *Recorder) loadGenesis() error {
 }
 
 // Run submits and reads until stop is closed. It then resends every row with an unknown outcome, and
-// reads the final balances and the evidence. The record is valid even with an error.
+// reads the final balances and the evidence, and repeats the failed reads of target firms. The record is valid even with an error.
 func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, error) {
 	r.receipts = startReceiptCollector(r.record)
 	readContext, stopReaders := context.WithCancel(ctx)
@@ -163,6 +166,9 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 	if err == nil {
 		r.record.FinalBalances, err = r.readAllBalances(ctx)
 		r.listEvidence(ctx)
+	}
+	if err == nil && r.faults != nil {
+		r.faults.repeatFailedReads(ctx)
 	}
 	err = errors.Join(err, errors.Join(readerErrors...), faultErr, r.closeClients())
 	r.record.Receipts, r.record.CheckedReceiptCount = r.receipts.finish()

@@ -3,16 +3,21 @@ package blackbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	targetReaderCount  = 2
-	targetReadInterval = 50 * time.Millisecond
+	targetReaderCount    = 2
+	repeatingReaderCount = 16
+	targetReadInterval   = 50 * time.Millisecond
 	// targetReadTimeout exceeds the time that the SDK gives a silent node for a read of history.
 	targetReadTimeout = 15 * time.Second
 	// maxListedHeights bounds the age of the first height of a past read.
@@ -21,50 +26,114 @@ const (
 	maxFeedPageCount = 3
 )
 
-// readAsTarget records the answer of one random read of the SDK, through the proxies of target.
+// readKind selects the call of a targetRead.
+type readKind int
+
+const (
+	accountRead readKind = iota
+	balanceProofRead
+	accountListRead
+	pastBalanceRead
+	statementRead
+	feedRead
+	// transferRead and the next value are lookups.
+	transferRead
+	readKindCount = transferRead + 2
+)
+
+// targetRead is one read of the SDK through the proxies of target.
+type targetRead struct {
+	target    *targetFirm
+	kind      readKind
+	accountID types.AccountID
+	height    types.Height
+	row       Row
+}
+
+// readAsTarget records the answer of one random read, or keeps the read for repeatFailedReads.
 func (f *clientFaults) readAsTarget(ctx context.Context, target *targetFirm, random *rand.Rand) {
 	lastHeight, firstHeight := f.GetAcknowledgedHeight(), types.Height(f.firstAcknowledgedHeight.Load())
 	if lastHeight == 0 {
 		return
 	}
+	request := targetRead{
+		target: target, accountID: target.accountIDs[random.IntN(len(target.accountIDs))],
+		height: lastHeight - types.Height(random.IntN(min(maxListedHeights, int(lastHeight-firstHeight)+1))),
+		kind:   readKind(random.IntN(int(readKindCount))),
+	}
+	submission := target.lastAcknowledged.Load()
+	if submission != nil {
+		request.row = submission.Rows[0]
+	}
+	if request.kind >= transferRead && submission == nil || !f.hasStatements && (request.kind == pastBalanceRead || request.kind == statementRead) {
+		return
+	}
+	if f.runTargetRead(ctx, request) != nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.failedReads = append(f.failedReads, request)
+	}
+}
+
+// repeatFailedReads repeats each failed read until it has an answer or ctx ends. A rotation or a node fault can explain a
+// first failure, and both have ended. The faulty firm still lies, and own nodes are still slow.
+func (f *clientFaults) repeatFailedReads(ctx context.Context) {
+	f.addFaultCount("target_reads_repeated", len(f.failedReads))
+	var group errgroup.Group
+	group.SetLimit(repeatingReaderCount)
+	for _, request := range f.failedReads {
+		group.Go(func() error {
+			err := f.runTargetRead(ctx, request)
+			for err != nil && wait.ForDelay(ctx, targetReadInterval) == nil {
+				if nextErr := f.runTargetRead(ctx, request); nextErr == nil || ctx.Err() == nil {
+					err = nextErr
+				}
+			}
+			if err != nil {
+				f.mutex.Lock()
+				defer f.mutex.Unlock()
+				f.record.UnansweredReads = append(f.record.UnansweredReads,
+					fmt.Sprintf("kind %d, account %d, height %d, reference %d: %v", request.kind, request.accountID, request.height, request.row.ReferenceNumber, err))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Check reports the unanswered reads.
+}
+
+// runTargetRead records the answer to request, unless it returns an error.
+func (f *clientFaults) runTargetRead(ctx context.Context, request targetRead) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
 	defer cancel()
-	c, id := target.getClient(), target.accountIDs[random.IntN(len(target.accountIDs))]
-	height := lastHeight - types.Height(random.IntN(min(maxListedHeights, int(lastHeight-firstHeight)+1)))
-	read := Read{Validator: "the client of " + f.cluster.Genesis.Firms[target.id].Name, Interval: Interval{Start: f.GetOffset()}}
+	c, firm, id := request.target.getClient(), request.target.id, request.accountID
+	read := Read{Validator: "the client of " + f.cluster.Genesis.Firms[firm].Name, Interval: Interval{Start: f.GetOffset()}}
 	var account client.Account
-	var err error
-	switch random.IntN(8) {
-	case 0:
+	switch request.kind {
+	case accountRead:
 		account, err = c.GetAccount(ctx, id)
-	case 1:
+	case balanceProofRead:
 		account, _, err = c.ProveBalance(ctx, id, 0)
-	case 2:
+	case accountListRead:
 		var accounts []client.Account
 		if accounts, err = c.GetAccounts(ctx, []types.AccountID{id}); len(accounts) == 1 {
 			account = accounts[0]
 		}
-	case 3:
-		read.RequestedHeight = height
-		account, err = c.GetBalance(ctx, id, height)
-	case 4:
-		f.addListing(f.readStatement(ctx, c, Listing{Interval: read.Interval, Firm: target.id, IsStatement: true, AccountID: id}, height))
-		return
-	case 5:
-		f.addListing(f.readFeed(ctx, c, Listing{Interval: read.Interval, Firm: target.id}, height))
-		return
+	case pastBalanceRead:
+		read.RequestedHeight = request.height
+		account, err = c.GetBalance(ctx, id, request.height)
+	case statementRead:
+		return f.addListing(f.readStatement(ctx, c, Listing{Interval: read.Interval, Firm: firm, IsStatement: true, AccountID: id}, request.height))
+	case feedRead:
+		return f.addListing(f.readFeed(ctx, c, Listing{Interval: read.Interval, Firm: firm}, request.height))
 	default:
-		if submission := target.lastAcknowledged.Load(); submission != nil {
-			err = f.lookUpRow(ctx, c, &read, submission.Rows[0])
-			f.addTargetRead(read, err)
-		}
-		return
+		err = f.lookUpRow(ctx, c, &read, request.row)
+		return f.addTargetRead(read, err)
 	}
 	if errors.Is(err, client.ErrNotFound) { // The account exists, so Check rejects the zero answer.
 		err = nil
 	}
 	read.describeAccount(id, account)
-	f.addTargetRead(read, err)
+	return f.addTargetRead(read, err)
 }
 
 func (r *Read) describeAccount(id types.AccountID, account client.Account) {
@@ -72,23 +141,22 @@ func (r *Read) describeAccount(id types.AccountID, account client.Account) {
 	r.Owner = &Owner{account.ID, account.Firm, account.Asset.GetCode()}
 }
 
-func (f *clientFaults) addTargetRead(read Read, err error) {
+func (f *clientFaults) addTargetRead(read Read, err error) error {
 	if err == nil {
 		f.addRead(read)
 		f.addFaultCount("target_reads", 1)
-	} else {
-		f.addFaultCount("target_reads_unanswered", 1)
 	}
+	return err
 }
 
-func (f *clientFaults) addListing(listing Listing, err error) {
+func (f *clientFaults) addListing(listing Listing, err error) error {
 	if listing.End = f.GetOffset(); err != nil && !errors.Is(err, client.ErrInconsistentStatement) {
-		f.addFaultCount("target_reads_unanswered", 1)
-		return
+		return err
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.record.Listings = append(f.record.Listings, listing)
+	return nil
 }
 
 func newListedEntry(entry client.Entry) ListedEntry {
