@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/prefetch"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -56,7 +58,7 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *FeedPage, err error) {
 		c.feedPages.readPage(ctx, &c.pool.downloads, func(ctx context.Context, pageSize uint32) (entryCount int) {
 			page, err = c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
-				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IncludeProofs: true,
+				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IsCompact: true,
 			})
 			if err != nil {
 				return 0
@@ -125,11 +127,27 @@ func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.Re
 		}
 		return nil, err
 	}
-	receipts, err := c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
-	if err != nil {
-		return nil, err
+	if len(response.GetEntries()) > 0 {
+		return nil, fmt.Errorf("%w: the feed has entries without a receipt; a node before release 0.5.0 ignores is_compact", verify.ErrInvalid)
 	}
-	return c.newFeedPage(response, parsePosition(message.GetCursor()), receipts)
+	page := &FeedPage{NextCursor: parsePosition(response.GetNextCursor()), IsCurrent: response.GetIsCurrent()}
+	blocks, cursor := response.GetFeedBlocks(), parsePosition(message.GetCursor())
+	for entries, err := range prefetch.ReadInOrder(ctx, len(blocks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) ([]FeedEntry, error) {
+		return c.verifyFeedBlock(ctx, n, blocks[index], response.GetFirmNames())
+	}) {
+		if err != nil {
+			return nil, err
+		}
+		if first := entries[0].Position; first.Compare(cursor) < 0 {
+			return nil, fmt.Errorf("%w: the feed goes back to height %d, index %d", verify.ErrInvalid, first.Height, first.Index)
+		}
+		last := entries[len(entries)-1].Position
+		page.Entries, cursor = append(page.Entries, entries...), types.Position{Height: last.Height, Index: last.Index + 1}
+	}
+	if page.NextCursor.Compare(cursor) < 0 {
+		return nil, fmt.Errorf("%w: the feed's cursor goes back to height %d, index %d", verify.ErrInvalid, page.NextCursor.Height, page.NextCursor.Index)
+	}
+	return page, nil
 }
 
 // selectFeedPage returns the longest of pages that quorum confirms, or nil.
@@ -164,34 +182,56 @@ func (p *FeedPage) getEntriesBefore(cursor types.Position) []FeedEntry {
 // maxFollowTime is how long a node waits for the next block.
 const maxFollowTime = 3 * time.Second
 
-// newFeedPage checks that the entries lie between the cursors, in order, and match their receipts.
-func (c *Client) newFeedPage(response *zuvarov1.ReadFeedResponse, cursor types.Position, receipts []Result) (*FeedPage, error) {
-	page := &FeedPage{NextCursor: parsePosition(response.GetNextCursor()), IsCurrent: response.GetIsCurrent()}
-	messages := response.GetEntries()
-	for index := range receipts {
-		receipt := &receipts[index]
-		position := types.Position{Height: receipt.Height, Index: receipt.Index}
-		if position.Compare(cursor) < 0 {
-			return nil, fmt.Errorf("%w: the feed goes back to height %d, index %d", verify.ErrInvalid, position.Height, position.Index)
+// verifyFeedBlock returns the entries of message in order, of which there is at least one.
+func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1.FeedBlock, firmNames []string) ([]FeedEntry, error) {
+	confirmation, err := c.chain.verifyConfirmation(ctx, n, message.GetBlock().GetConfirmation())
+	if err != nil {
+		return nil, err
+	}
+	sides, outcomes := message.GetSides(), make([]types.Outcome, len(message.GetOutcomes()))
+	if len(sides) != len(outcomes) {
+		return nil, fmt.Errorf("%w: %d outcomes of the feed have %d sides", verify.ErrInvalid, len(outcomes), len(sides))
+	}
+	for offset, encoded := range message.GetOutcomes() {
+		if outcomes[offset], err = types.DecodeOutcome(encoded); err != nil {
+			return nil, err
 		}
-		cursor = types.Position{Height: position.Height, Index: position.Index + 1}
-		for proven := range receipt.GetOutcome().GetEntries() {
-			if len(messages) == 0 || parsePosition(messages[0].GetPosition()) != position || messages[0].GetDirection() != proven.GetDirection() {
+	}
+	proof, err := verify.DecodeHashes(message.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	verified, err := confirmation.VerifyScatteredOutcomes(outcomes, message.GetIndexes(), message.GetBlock().GetOutcomeCount(), proof)
+	if err != nil {
+		return nil, err
+	}
+	entries, receipts, blockTime := make([]FeedEntry, 0, len(outcomes)), make([]Result, len(outcomes)), confirmation.Header.Payload.Time.ToTime()
+	// An entry's Counterparty must not point into a verified outcome.
+	counterparties := make([]types.AccountID, 0, 2*len(outcomes))
+	for offset := range outcomes {
+		receipts[offset] = c.newResult(verified, offset)
+		position, provenSides, claimedName := verified.GetPosition(offset), byte(0), ""
+		if firm := int(outcomes[offset].Firm); firm < len(firmNames) {
+			claimedName = firmNames[firm]
+		}
+		for proven := range outcomes[offset].GetEntries() {
+			side := zuvarov1.GetFeedSide(proven.IsDebit)
+			if sides[offset]&side == 0 {
 				continue // That side of the transfer belongs to another firm.
 			}
 			entry := Entry{
-				Position: position, Time: receipt.outcomes.Confirmation.Header.Payload.Time.ToTime(), Account: proven.Account, IsDebit: proven.IsDebit,
-				Amount: proven.Amount, Asset: proven.Asset, Reference: proven.Reference,
+				Position: position, Time: blockTime, Account: proven.Account, IsDebit: proven.IsDebit, Amount: proven.Amount, Asset: proven.Asset, Reference: proven.Reference,
 			}
-			entry.Firm, _ = c.resolveFirmName(proven.Firm, messages[0].GetFirm())
+			entry.Firm, _ = c.resolveFirmName(proven.Firm, claimedName)
 			if proven.HasCounterparty {
-				entry.Counterparty = &proven.Counterparty
+				counterparties = append(counterparties, proven.Counterparty)
+				entry.Counterparty = &counterparties[len(counterparties)-1]
 			}
-			page.Entries, messages = append(page.Entries, FeedEntry{entry, receipt}), messages[1:]
+			entries, provenSides = append(entries, FeedEntry{entry, &receipts[offset]}), provenSides|side
+		}
+		if provenSides == 0 || provenSides != sides[offset] {
+			return nil, fmt.Errorf("%w: the outcome at height %d, index %d has no entries for the sides %d", verify.ErrInvalid, position.Height, position.Index, sides[offset])
 		}
 	}
-	if len(messages) > 0 || page.NextCursor.Compare(cursor) < 0 {
-		return nil, fmt.Errorf("%w: the feed has %d entries without a receipt, or a cursor that goes back", verify.ErrInvalid, len(messages))
-	}
-	return page, nil
+	return entries, nil
 }

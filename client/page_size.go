@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A default page starts with initialPageSize outcomes, about 400 kB of a feed or 60 kB of a statement.
+	// A default page starts with initialPageSize outcomes, about 150 kB of a feed or 60 kB of a statement.
 	// It doubles or halves to take about targetPageTime. Only a slow download takes it lower, down to minPageSize.
 	initialPageSize = 625
 	minPageSize     = 32

@@ -176,6 +176,9 @@ func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message 
 			sized := proto.CloneOf(message)
 			sized.PageSize = cmp.Or(message.PageSize, pageSize)
 			page, err = c.runStatementPass(ctx, ownFirm, sized)
+			if page.GetNextCursor() != nil { // A page also ends at a number of blocks, which grows with its size.
+				return int(sized.PageSize)
+			}
 			return len(page.GetEntries())
 		})
 		return page, err

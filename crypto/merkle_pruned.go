@@ -60,17 +60,24 @@ func (t *PrunedMerkleTree) GetRoot() Hash { return HashMerkleRoot(t.leafCount, t
 
 // ProveRange is MerkleTree.ProveRange. getLeaf returns the leaf that was added at index.
 func (t *PrunedMerkleTree) ProveRange(first, count int, getLeaf func(index int) Hash) []Hash {
-	return ProveMerkleRange(first, count, t.leafCount, func(depth, index int) Hash {
-		if depth >= prunedLevelCount {
-			return t.upper.levels[depth-prunedLevelCount][index]
-		}
-		level := make([]Hash, min(1<<depth, t.leafCount-index<<depth))
-		for offset := range level {
-			level[offset] = getLeaf(index<<depth + offset)
-		}
-		for len(level) > 1 {
-			level = appendParents(nil, level)
-		}
-		return level[0]
-	})
+	return ProveMerkleRange(first, count, t.leafCount, func(depth, index int) Hash { return t.getNode(depth, index, getLeaf) })
+}
+
+// ProveSubset returns the joint proof of the leaves at the ascending indexes, as MerkleSubset defines it.
+func (t *PrunedMerkleTree) ProveSubset(indexes []int, getLeaf func(index int) Hash) []Hash {
+	return ProveMerkleSubset(indexes, t.leafCount, func(depth, index int) Hash { return t.getNode(depth, index, getLeaf) })
+}
+
+func (t *PrunedMerkleTree) getNode(depth, index int, getLeaf func(index int) Hash) Hash {
+	if depth >= prunedLevelCount {
+		return t.upper.levels[depth-prunedLevelCount][index]
+	}
+	level := make([]Hash, min(1<<depth, t.leafCount-index<<depth))
+	for offset := range level {
+		level[offset] = getLeaf(index<<depth + offset)
+	}
+	for len(level) > 1 {
+		level = appendParents(nil, level)
+	}
+	return level[0]
 }

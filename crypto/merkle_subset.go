@@ -2,6 +2,7 @@ package crypto
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 )
 
@@ -49,8 +50,28 @@ func NewMerkleSubset(indexes []int, leaves []Hash, leafCount int, getSibling fun
 	return subset, nil
 }
 
+// ProveMerkleSubset returns the joint proof of the leaves at the ascending indexes in a tree of leafCount leaves, whose nodes getNode returns.
+func ProveMerkleSubset(indexes []int, leafCount int, getNode func(depth, index int) Hash) []Hash {
+	proof, known := []Hash{}, slices.Clone(indexes)
+	for depth, width := 0, leafCount; width > 1; depth, width = depth+1, width-width/2 {
+		parents := known[:0]
+		for offset := 0; offset < len(known); offset++ {
+			index := known[offset]
+			if offset+1 < len(known) && known[offset+1] == index^1 {
+				offset++
+			} else if index^1 < width {
+				proof = append(proof, getNode(depth, index^1))
+			}
+			parents = append(parents, index/2)
+		}
+		known = parents
+	}
+	return proof
+}
+
 // addSiblings returns nodes with the sibling of each one that has a sibling in a level of width.
-func addSiblings(nodes []merkleNode, width int, getSibling func(index int) Hash) (level []merkleNode) {
+func addSiblings(nodes []merkleNode, width int, getSibling func(index int) Hash) []merkleNode {
+	level := make([]merkleNode, 0, min(2*len(nodes), width))
 	for offset, node := range nodes {
 		sibling := node.index ^ 1
 		if sibling < node.index && (offset == 0 || nodes[offset-1].index != sibling) {

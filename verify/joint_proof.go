@@ -5,6 +5,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// usualOutcomeBytes fits an encoded transfer whose reference is a UUID.
+const usualOutcomeBytes = 80
+
 // verifyJointProof checks that proof places leaves at the ascending indexes, among leafCount leaves, under root.
 func verifyJointProof(indexes []int, leaves []types.Hash, leafCount int, proof []types.Hash, root types.Hash) (*crypto.MerkleSubset, bool) {
 	usedCount := 0
@@ -15,6 +18,29 @@ func verifyJointProof(indexes []int, leaves []types.Hash, leafCount int, proof [
 		return sibling
 	})
 	return nodes, err == nil && usedCount == len(proof) && nodes.GetRoot() == root
+}
+
+// VerifyScatteredOutcomes is VerifyOutcomes for the outcomes at the ascending indexes, among outcomeCount, with their joint proof.
+func (c *Confirmation) VerifyScatteredOutcomes(outcomes []types.Outcome, indexes []uint32, outcomeCount uint32, proof []types.Hash) (*OutcomeRange, error) {
+	if len(indexes) != len(outcomes) {
+		return nil, newInvalidError("%d outcomes have %d indexes", len(outcomes), len(indexes))
+	}
+	leafIndexes, encodings, buffer := make([]int, len(outcomes)), make([][]byte, len(outcomes)), make([]byte, 0, len(outcomes)*usualOutcomeBytes)
+	for offset := range outcomes {
+		if err := outcomes[offset].Validate(); err != nil {
+			return nil, newInvalidError("outcome %d: %w", indexes[offset], err)
+		}
+		start := len(buffer)
+		buffer = outcomes[offset].AppendTo(buffer)
+		leafIndexes[offset], encodings[offset] = int(indexes[offset]), buffer[start:]
+	}
+	leaves := make([]types.Hash, len(outcomes))
+	crypto.HashMessages(leaves, encodings)
+	nodes, isValid := verifyJointProof(leafIndexes, leaves, int(outcomeCount), proof, c.NextContext.ResultsRoot)
+	if !isValid {
+		return nil, newInvalidError("%d outcomes are not under the results root of height %d", len(outcomes), c.GetHeight())
+	}
+	return &OutcomeRange{Confirmation: c, Outcomes: outcomes, indexes: indexes, proof: RangeProof{OutcomeCount: outcomeCount}, nodes: nodes}, nil
 }
 
 // siblingMap holds the nodes of verified Merkle paths of one tree, by getNodeKey.
@@ -32,11 +58,5 @@ func (m siblingMap) addPath(leafIndex, leafCount int, path []types.Hash) {
 
 // buildJointProof returns the joint proof of the ascending indexes, whose paths were added.
 func (m siblingMap) buildJointProof(indexes []int, leafCount int) []types.Hash {
-	proof := []types.Hash{}
-	// Only the positions of the siblings matter here, so the leaves are zero.
-	_, _ = crypto.NewMerkleSubset(indexes, make([]types.Hash, len(indexes)), leafCount, func(depth, index int) types.Hash {
-		proof = append(proof, m[getNodeKey(depth, index)])
-		return types.Hash{}
-	})
-	return proof
+	return crypto.ProveMerkleSubset(indexes, leafCount, func(depth, index int) types.Hash { return m[getNodeKey(depth, index)] })
 }

@@ -36,14 +36,16 @@ func DecodeHashes(data []byte) ([]types.Hash, error) {
 	return hashes, nil
 }
 
-// OutcomeRange is an immutable run of outcomes that lie under the results root of Confirmation. The
+// OutcomeRange is an immutable list of outcomes that lie under the results root of Confirmation. The
 // receipt of each one can be derived from it, and reveals none of the others.
 type OutcomeRange struct {
 	Confirmation *Confirmation
 	Outcomes     []types.Outcome
-	proof        RangeProof
-	// nodes is nil for one outcome, whose proof is the range's.
-	nodes *crypto.MerkleRange
+	// indexes is nil for consecutive outcomes.
+	indexes []uint32
+	proof   RangeProof
+	// nodes is nil for a range of one outcome, whose proof is the range's.
+	nodes interface{ ProveLeaf(index int) []types.Hash }
 }
 
 // VerifyOutcomes checks that proof places outcomes under the confirmed results root, and keeps the
@@ -64,14 +66,18 @@ func (c *Confirmation) VerifyOutcomes(outcomes []types.Outcome, proof RangeProof
 		return nil, newInvalidError("%d outcomes from index %d are not under the results root of height %d",
 			len(outcomes), proof.FirstIndex, c.GetHeight())
 	}
-	if len(outcomes) == 1 {
-		nodes = nil
+	verified := &OutcomeRange{Confirmation: c, Outcomes: outcomes, proof: proof}
+	if len(outcomes) > 1 {
+		verified.nodes = nodes
 	}
-	return &OutcomeRange{Confirmation: c, Outcomes: outcomes, proof: proof, nodes: nodes}, nil
+	return verified, nil
 }
 
 // GetPosition returns the position of Outcomes[offset].
 func (r *OutcomeRange) GetPosition(offset int) types.Position {
+	if r.indexes != nil {
+		return types.Position{Height: r.Confirmation.GetHeight(), Index: r.indexes[offset]}
+	}
 	return types.Position{Height: r.Confirmation.GetHeight(), Index: r.proof.FirstIndex + uint32(offset)}
 }
 

@@ -109,11 +109,19 @@ func TestFalsifiedQueryAnswersAreRejected(t *testing.T) {
 	})
 	omittingReader := newFalsifiedClient(c, func(r *zuvarov1.GetStatementResponse) { r.Entries = r.Entries[1:] })
 	for name, read := range map[string]func() error{
-		"feed entry without a receipt": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.Proofs = r.Proofs[1:] }),
-		"altered feed outcome":         readFeed(func(r *zuvarov1.ReadFeedResponse) { r.Proofs[0].Outcome[0]++ }),
-		"feed cursor that goes back":   readFeed(func(r *zuvarov1.ReadFeedResponse) { r.NextCursor = r.Entries[0].Position }),
+		"feed entry without a receipt": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks[0].Outcomes = r.FeedBlocks[0].Outcomes[1:] }),
+		"altered feed outcome":         readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks[0].Outcomes[0][0]++ }),
+		"feed cursor that goes back": readFeed(func(r *zuvarov1.ReadFeedResponse) {
+			r.NextCursor = &zuvarov1.Position{Height: r.FeedBlocks[0].Block.Height, Index: r.FeedBlocks[0].Indexes[0]}
+		}),
+		"feed entry at another index": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks[0].Indexes[0]++ }),
+		"feed outcome without a side": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks[0].Sides[0] = 0 }),
+		"feed block without an outcome": readFeed(func(r *zuvarov1.ReadFeedResponse) {
+			r.FeedBlocks[0] = &zuvarov1.FeedBlock{Block: r.FeedBlocks[0].Block}
+		}),
+		"feed that is not compact": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks, r.Entries = nil, []*zuvarov1.Entry{{}} }),
 		"repeated feed entry": readFeed(func(r *zuvarov1.ReadFeedResponse) {
-			r.Entries, r.Proofs = append(r.Entries, r.Entries[0]), append(r.Proofs, r.Proofs[0])
+			r.FeedBlocks = append(r.FeedBlocks, r.FeedBlocks[len(r.FeedBlocks)-1])
 		}),
 		"receipt of another reference": func() error {
 			_, err := substitutingReader.GetTransfer(ctx, getFirmName(0), "row-0")

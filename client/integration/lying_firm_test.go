@@ -373,13 +373,13 @@ func newPostGroup() *action.PostGroup {
 func listOmissionLies(response proto.Message) []lie {
 	switch response.(type) {
 	case *zuvarov1.ReadFeedResponse:
-		return []lie{{name: "an entry omitted with its proof", falsify: func(message protoreflect.Message) {
-			if page := message.Interface().(*zuvarov1.ReadFeedResponse); len(page.Entries) > 0 {
-				page.Entries, page.Proofs = page.Entries[1:], page.Proofs[1:]
+		return []lie{{name: "entries omitted with their proof", falsify: func(message protoreflect.Message) {
+			if page := message.Interface().(*zuvarov1.ReadFeedResponse); len(page.FeedBlocks) > 0 {
+				page.FeedBlocks = page.FeedBlocks[1:]
 			}
 		}}, {name: "the other firm's side of a transfer", falsify: func(message protoreflect.Message) {
-			if page := message.Interface().(*zuvarov1.ReadFeedResponse); len(page.Entries) > 0 {
-				page.Entries[0].Direction = "credit"
+			if page := message.Interface().(*zuvarov1.ReadFeedResponse); len(page.FeedBlocks) > 0 {
+				page.FeedBlocks[0].Sides[0] = zuvarov1.GetFeedSide(false)
 			}
 		}}, newReplayLie("no progress", &zuvarov1.ReadFeedResponse{NextCursor: &zuvarov1.Position{Height: 1}})}
 	case *zuvarov1.GetStatementResponse:

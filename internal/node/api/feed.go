@@ -2,26 +2,46 @@ package api
 
 import (
 	"context"
+	"math/bits"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// feedScanTime ends a page, so that a firm with few entries and an old cursor still sees progress.
-const feedScanTime = 500 * time.Millisecond
+const (
+	// feedScanTime ends a page, so that a firm with few entries and an old cursor still sees progress.
+	feedScanTime = 500 * time.Millisecond
+	// A follower decodes up to readAheadCount blocks beyond the one that a feed reads, from the archive or after a block of minReadAheadOutcomes.
+	readAheadCount       = 8
+	minReadAheadOutcomes = 1024
+	// fieldBytes covers the tag and the length of a field, or an index with its sides.
+	fieldBytes = 4
+)
 
 // feedPage collects a firm's entries by scanning consecutive blocks. It uses no index, so it cannot
 // skip a height: the cursor moves only over outcomes that were read.
 type feedPage struct {
 	*service
+	request        *zuvarov1.ReadFeedRequest
 	firm           types.FirmID
-	includeProofs  bool
 	cursor         types.Position
 	remainingCount int
-	response       *zuvarov1.ReadFeedResponse
+	// byteCount is at least the size of response, without its firm names.
+	byteCount       int
+	readAheadHeight types.Height
+	response        *zuvarov1.ReadFeedResponse
+}
+
+// feedOutcome is an outcome with entries of the firm.
+type feedOutcome struct {
+	index int
+	sides byte
 }
 
 // ReadFeed implements zuvarov1connect.QueryServiceHandler.
@@ -30,7 +50,7 @@ func (s *service) ReadFeed(ctx context.Context, request *connect.Request[zuvarov
 	if err != nil {
 		return nil, err
 	}
-	page := &feedPage{service: s, includeProofs: request.Msg.IncludeProofs, cursor: types.Position{Height: 1}, response: new(zuvarov1.ReadFeedResponse)}
+	page := &feedPage{service: s, request: request.Msg, cursor: types.Position{Height: 1}, response: new(zuvarov1.ReadFeedResponse)}
 	if page.firm, err = s.findFirm(request.Msg.Firm); err != nil {
 		return nil, err
 	}
@@ -47,15 +67,15 @@ func (s *service) ReadFeed(ctx context.Context, request *connect.Request[zuvarov
 	}
 	// What was read before an error is returned; the next call starts at the cause and reports it.
 	firstCursor := page.cursor
-	if err := page.collectEntries(ctx, request.Msg.Follow); err != nil && page.cursor == firstCursor {
+	if err := page.collectEntries(ctx); err != nil && page.cursor == firstCursor {
 		return nil, err
 	}
 	page.response.NextCursor = convertPosition(page.cursor)
 	return connect.NewResponse(page.response), nil
 }
 
-func (p *feedPage) collectEntries(ctx context.Context, follow bool) error {
-	if follow && p.waitForHeight(ctx, p.cursor.Height) == nil {
+func (p *feedPage) collectEntries(ctx context.Context) error {
+	if p.request.Follow && p.waitForHeight(ctx, p.cursor.Height) == nil {
 		return p.scanBlocks(ctx, p.History.GetHeight())
 	}
 	if height := p.History.GetHeight(); p.cursor.Height <= height {
@@ -73,7 +93,7 @@ func (p *feedPage) collectEntries(ctx context.Context, follow bool) error {
 }
 
 func (p *feedPage) scanBlocks(ctx context.Context, lastHeight types.Height) error {
-	for deadline := time.Now().Add(feedScanTime); p.cursor.Height <= lastHeight && p.remainingCount > 0; {
+	for deadline := time.Now().Add(feedScanTime); p.cursor.Height <= lastHeight && !p.isFull(); {
 		if err := p.scanBlock(ctx); err != nil || time.Now().After(deadline) {
 			return err
 		}
@@ -81,36 +101,18 @@ func (p *feedPage) scanBlocks(ctx context.Context, lastHeight types.Height) erro
 	return nil
 }
 
+func (p *feedPage) isFull() bool { return p.remainingCount == 0 || p.byteCount >= maxPageBytes }
+
 // scanBlock adds entries of the cursor's block, and changes nothing if it fails.
 func (p *feedPage) scanBlock(ctx context.Context) error {
 	block, err := p.readBlock(ctx, p.cursor.Height)
 	if err != nil {
 		return err
 	}
-	var entries []*zuvarov1.Entry
-	var indexes []uint32
-	next := types.Position{Height: p.cursor.Height + 1}
-	for outcomeIndex, outcome := range block.Results.GetOutcomes() {
-		position := types.Position{Height: p.cursor.Height, Index: uint32(outcomeIndex)}
-		if position.Index < p.cursor.Index {
-			continue
-		}
-		if len(indexes) == p.remainingCount {
-			next = position
-			break
-		}
-		previousCount := len(entries)
-		for entry := range outcome.GetEntries() {
-			if account, exists := p.State.GetAccount(entry.Account); exists && account.Firm == p.firm {
-				entries = append(entries, p.convertEntry(&entry, position, block.Header.Payload.Time))
-			}
-		}
-		if len(entries) > previousCount {
-			indexes = append(indexes, position.Index)
-		}
-	}
-	if len(indexes) > 0 {
-		if err := getCall(ctx).chargeMemory(len(entries) * provenOutcomeBytes); err != nil {
+	p.readAhead(ctx, block)
+	selected := p.selectOutcomes(block)
+	if len(selected) > 0 {
+		if err := getCall(ctx).chargeMemory(min(len(selected), p.remainingCount) * provenOutcomeBytes); err != nil {
 			return err
 		}
 		// An entry tells a firm that it was paid, so it needs the confirm certificate as a receipt does.
@@ -118,13 +120,128 @@ func (p *feedPage) scanBlock(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if p.includeProofs {
-			p.response.Blocks = append(p.response.Blocks, (&receiptBlock{*confirmation, uint32(block.Results.GetOutcomeCount())}).toMessage())
-			for _, outcomeIndex := range indexes {
-				p.response.Proofs = append(p.response.Proofs, proveOutcome(block, outcomeIndex).toMessage())
+		addOutcomes := p.addEntries
+		if p.request.IsCompact {
+			addOutcomes = p.addFeedBlock
+		}
+		selected = addOutcomes(block, (&receiptBlock{*confirmation, uint32(block.Results.GetOutcomeCount())}).toMessage(), selected)
+	}
+	if len(selected) > 0 {
+		p.cursor.Index = uint32(selected[0].index)
+	} else {
+		p.cursor = types.Position{Height: p.cursor.Height + 1}
+	}
+	return nil
+}
+
+// readAhead loads the next blocks into the cache, where this call or the next finds them. A validator spends no CPU outside a caller's share.
+func (p *feedPage) readAhead(ctx context.Context, block *history.Block) {
+	height := block.GetHeight()
+	if !p.IsFollower || (block.Results.GetOutcomeCount() < minReadAheadOutcomes && height > p.History.GetPrunedHeight()) {
+		return
+	}
+	for next := max(height, p.readAheadHeight) + 1; next <= min(height+readAheadCount, p.History.GetHeight()); next++ {
+		select {
+		case p.readAheadSlots <- struct{}{}:
+		default:
+			return
+		}
+		p.readAheadHeight = next
+		go func() {
+			defer func() { <-p.readAheadSlots }()
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveTimeout)
+			defer cancel()
+			_, _ = p.History.GetBlock(ctx, next) // The call that needs the block reports an error.
+		}()
+	}
+}
+
+// selectOutcomes returns the outcomes of block from the cursor on that have entries of the firm.
+func (p *feedPage) selectOutcomes(block *history.Block) (selected []feedOutcome) {
+	const chunkLength = 256
+	candidates, ids, owners := make([]feedOutcome, 0, chunkLength), make([]types.AccountID, 0, chunkLength), make([]int32, chunkLength)
+	selectCandidates := func() {
+		p.State.FindOwners(owners, ids)
+		for offset, candidate := range candidates {
+			switch last := len(selected) - 1; {
+			case owners[offset] != int32(p.firm):
+			case last >= 0 && selected[last].index == candidate.index:
+				selected[last].sides |= candidate.sides
+			default:
+				selected = append(selected, candidate)
+			}
+		}
+		candidates, ids = candidates[:0], ids[:0]
+	}
+	for index, outcome := range block.Results.GetOutcomes() {
+		if index < int(p.cursor.Index) {
+			continue
+		}
+		// One more outcome than fits has the next cursor.
+		if len(selected) > p.remainingCount {
+			break
+		}
+		for entry := range outcome.GetEntries() {
+			candidates, ids = append(candidates, feedOutcome{index, zuvarov1.GetFeedSide(entry.IsDebit)}), append(ids, entry.Account)
+			if len(ids) == chunkLength {
+				selectCandidates()
 			}
 		}
 	}
-	p.response.Entries, p.cursor, p.remainingCount = append(p.response.Entries, entries...), next, p.remainingCount-len(indexes)
-	return nil
+	selectCandidates()
+	return selected
+}
+
+// addEntries adds selected until the page is full, and returns the rest.
+func (p *feedPage) addEntries(block *history.Block, confirmed *zuvarov1.ConfirmedBlock, selected []feedOutcome) []feedOutcome {
+	for ; len(selected) > 0 && !p.isFull(); selected, p.remainingCount = selected[1:], p.remainingCount-1 {
+		outcome, position := block.Results.GetOutcome(selected[0].index), types.Position{Height: block.GetHeight(), Index: uint32(selected[0].index)}
+		for entry := range outcome.GetEntries() {
+			if selected[0].sides&zuvarov1.GetFeedSide(entry.IsDebit) != 0 {
+				p.response.Entries = appendCounted(p.response.Entries, p.convertEntry(&entry, position, block.Header.Payload.Time), &p.byteCount)
+			}
+		}
+		if p.request.IncludeProofs {
+			p.response.Proofs = appendCounted(p.response.Proofs, proveOutcome(block, position.Index).toMessage(), &p.byteCount)
+		}
+	}
+	if p.request.IncludeProofs {
+		p.response.Blocks = appendCounted(p.response.Blocks, confirmed, &p.byteCount)
+	}
+	return selected
+}
+
+// appendCounted appends message to a repeated field, and adds its size there to byteCount.
+func appendCounted[T proto.Message](field []T, message T, byteCount *int) []T {
+	*byteCount += fieldBytes + proto.Size(message)
+	return append(field, message)
+}
+
+// addFeedBlock is addEntries for a compact page.
+func (p *feedPage) addFeedBlock(block *history.Block, confirmed *zuvarov1.ConfirmedBlock, selected []feedOutcome) []feedOutcome {
+	message, previousByteCount := &zuvarov1.FeedBlock{Block: confirmed}, p.byteCount
+	var indexes []int
+	var buffer []byte
+	// The path of an index adds at most one hash for each level below its meeting with the previous path.
+	previousIndex := 2*block.Results.GetOutcomeCount() + selected[0].index
+	for ; len(selected) > 0 && !p.isFull(); selected, p.remainingCount = selected[1:], p.remainingCount-1 {
+		index := selected[0].index
+		outcome := block.Results.GetOutcome(index)
+		if cap(buffer) < entryBytes {
+			buffer = make([]byte, 0, min(len(selected), 32)*entryBytes)
+		}
+		buffer = outcome.AppendTo(buffer)
+		message.Indexes, message.Sides, message.Outcomes = append(message.Indexes, uint32(index)), append(message.Sides, selected[0].sides), append(message.Outcomes, buffer)
+		p.byteCount += 2*fieldBytes + len(buffer) + crypto.HashSize*bits.Len(uint(index^previousIndex))
+		indexes, previousIndex, buffer = append(indexes, index), index, buffer[len(buffer):]
+		for id := len(p.response.FirmNames); id <= int(outcome.Firm); id++ {
+			p.response.FirmNames = append(p.response.FirmNames, p.getFirmName(types.FirmID(id)))
+		}
+	}
+	message.Proof, p.byteCount = concatenateHashes(block.Results.ProveSubset(indexes)), previousByteCount
+	p.response.FeedBlocks = appendCounted(p.response.FeedBlocks, message, &p.byteCount)
+	if len(selected) > 0 {
+		p.remainingCount = 0
+	}
+	return selected
 }

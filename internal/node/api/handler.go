@@ -65,6 +65,8 @@ type Dependencies struct {
 	// The remaining fields are optional.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// IsFollower lets a feed decode blocks before they are requested.
+	IsFollower bool
 	// StatusPage enables the page at "/".
 	StatusPage *StatusPage
 	// CatchUpTimeout is how long a call waits for a lagging node. The default is 3 s.
@@ -79,6 +81,8 @@ type service struct {
 	chainID types.Hash
 	metrics *metrics
 	tokens  *tokenCache
+	// readAheadSlots has an element for each block that a feed loads in the background.
+	readAheadSlots chan struct{}
 }
 
 // NewHandler returns the handler of all services. Serve it with Serve.
@@ -91,7 +95,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	}
 	s := &service{
 		Dependencies: dependencies, chainID: dependencies.LightClient.GetAnchor().GetChainID(),
-		metrics: newMetrics(dependencies.Registerer, dependencies.Bundler), tokens: newTokenCache(),
+		metrics: newMetrics(dependencies.Registerer, dependencies.Bundler), tokens: newTokenCache(), readAheadSlots: make(chan struct{}, 2*readAheadCount),
 	}
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),

@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
@@ -249,8 +248,7 @@ func (s *service) addStatementEntries(ctx context.Context, response *zuvarov1.Ge
 		}
 		for entry := range row.Outcome.GetEntries() {
 			if entry.Account == account {
-				message := s.convertEntry(&entry, position, row.Time)
-				response.Entries, byteCount = append(response.Entries, message), byteCount+proto.Size(message)
+				response.Entries = appendCounted(response.Entries, s.convertEntry(&entry, position, row.Time), &byteCount)
 			}
 		}
 		if len(response.Entries) == previousCount {

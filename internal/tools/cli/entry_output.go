@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"fmt"
+	"strconv"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -40,13 +40,15 @@ func newEntryReport(entry *client.Entry) entryReport {
 		report.Direction = "debit"
 	}
 	if entry.Counterparty != nil {
-		report.Counterparty = fmt.Sprint(*entry.Counterparty)
+		report.Counterparty = formatUint(*entry.Counterparty)
 	}
 	return report
 }
 
+func formatUint[T ~uint32 | ~uint64](value T) string { return strconv.FormatUint(uint64(value), 10) }
+
 func (r *entryReport) getCells() []string {
 	return []string{
-		fmt.Sprint(r.Height), fmt.Sprint(r.Index), r.Time, fmt.Sprint(r.Account), r.Direction, r.Amount, r.Asset, r.Counterparty, r.Firm, r.Reference,
+		formatUint(r.Height), formatUint(r.Index), r.Time, formatUint(r.Account), r.Direction, r.Amount, r.Asset, r.Counterparty, r.Firm, r.Reference,
 	}
 }

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -109,26 +112,42 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 			command.PrintErrf("Next cursor: %s\n", f.cursor.String())
 		}
 	}()
-	for hasRead := false; ; {
-		page, err := c.ReadFeed(ctx, client.FeedRequest{Firm: f.firm, Cursor: f.cursor.Position, Follow: f.follow})
+	readContext, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	for hasRead, waitForPage := false, f.startRead(readContext, c, f.cursor.Position); ; {
+		page, err := waitForPage()
 		switch {
 		case f.follow && ctx.Err() != nil:
 			return nil
 		case f.follow && mayBeOutage(err, hasRead):
 			command.PrintErrf("Still trying: %v\n", err)
 			_ = wait.ForDelay(ctx, feedRetryDelay) // The next read reports the end of ctx.
+			waitForPage = f.startRead(readContext, c, f.cursor.Position)
 			continue
 		case err != nil:
 			return err
+		}
+		isLast := page.IsCurrent && !f.follow
+		if !isLast {
+			waitForPage = f.startRead(readContext, c, page.NextCursor)
 		}
 		if err := deliverPage(page.Entries, positionFlag{page.NextCursor}); err != nil {
 			return err
 		}
 		f.cursor.Position, hasRead = page.NextCursor, true
-		if err := f.saveCursor(); err != nil || (page.IsCurrent && !f.follow) {
+		if err := f.saveCursor(); err != nil || isLast {
 			return err
 		}
 	}
+}
+
+// startRead reads the page at cursor in the background, so that it arrives while the previous one is delivered.
+func (f *feedReader) startRead(ctx context.Context, c *client.Client, cursor types.Position) (waitForPage func() (*client.FeedPage, error)) {
+	waitForPage = sync.OnceValues(func() (*client.FeedPage, error) {
+		return c.ReadFeed(ctx, client.FeedRequest{Firm: f.firm, Cursor: cursor, Follow: f.follow})
+	})
+	go waitForPage() //nolint:errcheck // The caller gets the same results.
+	return waitForPage
 }
 
 // openDestination returns a function whose success allows the cursor to advance to next.
@@ -167,10 +186,11 @@ func mayBeOutage(err error, hasRead bool) bool {
 // newEntryWriter returns a function that writes and flushes entries.
 func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) error {
 	if f.isJSON {
-		writer := bufio.NewWriter(output)
+		writer := bufio.NewWriterSize(output, 256<<10)
+		encoder := json.NewEncoder(writer)
 		return func(entries []client.FeedEntry) error {
 			for index := range entries {
-				if err := json.NewEncoder(writer).Encode(newEntryReport(&entries[index].Entry)); err != nil {
+				if err := encoder.Encode(newEntryReport(&entries[index].Entry)); err != nil {
 					return err
 				}
 			}

@@ -82,7 +82,7 @@ func ListUnmarkedTexts(cell string) []string {
 }
 
 func needsLeadingMark(cell string) bool {
-	return cell != "" && (cell[0] == '\t' || cell[0] == '\r' || (strings.ContainsAny(cell, "=+-@") && formulaPattern.MatchString(cell)))
+	return cell != "" && (cell[0] == '\t' || cell[0] == '\r' || (strings.IndexByte(` "=+-@`, cell[0]) >= 0 && formulaPattern.MatchString(cell)))
 }
 
 // Writer writes CSV in which no cell can run as a spreadsheet formula.
@@ -103,7 +103,7 @@ func NewWriter(output io.Writer, columnNames ...string) *Writer {
 func (w *Writer) WriteRow(cells ...string) {
 	w.cells = append(w.cells[:0], cells...)
 	for index, cell := range cells {
-		if strings.ContainsAny(cell, "=+-@") {
+		if strings.ContainsAny(cell, ";\t\r\n") {
 			w.cells[index] = innerFormulaPattern.ReplaceAllString(cell, "${1}\u00b4${2}")
 		}
 		if needsLeadingMark(cell) {

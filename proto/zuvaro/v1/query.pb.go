@@ -285,7 +285,8 @@ type GetStatementRequest struct {
 	// Selects the blocks with start_time_ms <= time < end_time_ms, in Unix milliseconds.
 	StartTimeMs int64 `protobuf:"varint,4,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
 	EndTimeMs   int64 `protobuf:"varint,5,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
-	// The most outcomes in the page; 0 selects the limit.
+	// The most outcomes in the page; 0 selects the limit. A page also ends at about 3 MiB, and after the
+	// entries of 64 blocks, or of page_size / 10 blocks if that is more.
 	PageSize uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Continues a statement on any node. The other fields, except id and page_size, are ignored.
 	Cursor        *StatementCursor `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -520,12 +521,14 @@ type ReadFeedRequest struct {
 	Firm  string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
 	// The first position to read. Unset selects the start of the chain.
 	Cursor *Position `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The most outcomes in the page; 0 selects the limit.
+	// The most outcomes in the page; 0 selects the limit. A page also ends at about 3 MiB.
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// At the end of the chain, wait briefly for the next block instead of confirming the end.
 	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Adds blocks and proofs.
 	IncludeProofs bool `protobuf:"varint,5,opt,name=include_proofs,json=includeProofs,proto3" json:"include_proofs,omitempty"`
+	// Returns feed_blocks and firm_names in place of entries, blocks and proofs.
+	IsCompact     bool `protobuf:"varint,6,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +598,13 @@ func (x *ReadFeedRequest) GetIncludeProofs() bool {
 	return false
 }
 
+func (x *ReadFeedRequest) GetIsCompact() bool {
+	if x != nil {
+		return x.IsCompact
+	}
+	return false
+}
+
 type ReadFeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending position, a debit before its credit. A page never ends inside a position.
@@ -605,7 +615,11 @@ type ReadFeedResponse struct {
 	IsCurrent bool              `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	Blocks    []*ConfirmedBlock `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// One proof for each distinct position of entries, in order.
-	Proofs        []*OutcomeProof `protobuf:"bytes,5,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs []*OutcomeProof `protobuf:"bytes,5,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// In ascending height. Each has at least one outcome.
+	FeedBlocks []*FeedBlock `protobuf:"bytes,6,rep,name=feed_blocks,json=feedBlocks,proto3" json:"feed_blocks,omitempty"`
+	// The names of the firms by id, up to the highest one that owns a reference in feed_blocks.
+	FirmNames     []string `protobuf:"bytes,7,rep,name=firm_names,json=firmNames,proto3" json:"firm_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +689,102 @@ func (x *ReadFeedResponse) GetProofs() []*OutcomeProof {
 	return nil
 }
 
+func (x *ReadFeedResponse) GetFeedBlocks() []*FeedBlock {
+	if x != nil {
+		return x.FeedBlocks
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetFirmNames() []string {
+	if x != nil {
+		return x.FirmNames
+	}
+	return nil
+}
+
+// FeedBlock has the outcomes of one block that have entries of the firm, with one proof for all.
+type FeedBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *ConfirmedBlock        `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// Ascending.
+	Indexes []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// For each index, the encoded outcome.
+	Outcomes [][]byte `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// For each index, one byte: 1 if the debited account is the firm's, 2 if the credited one is, 3 if both are.
+	Sides []byte `protobuf:"bytes,4,opt,name=sides,proto3" json:"sides,omitempty"`
+	// The joint Merkle proof: for each level from the leaves up, in ascending order, the 32 bytes of
+	// each sibling that the outcomes do not determine.
+	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBlock) Reset() {
+	*x = FeedBlock{}
+	mi := &file_zuvaro_v1_query_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBlock) ProtoMessage() {}
+
+func (x *FeedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_query_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
+func (*FeedBlock) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_query_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FeedBlock) GetBlock() *ConfirmedBlock {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *FeedBlock) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *FeedBlock) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *FeedBlock) GetSides() []byte {
+	if x != nil {
+		return x.Sides
+	}
+	return nil
+}
+
+func (x *FeedBlock) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_zuvaro_v1_query_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_query_proto_rawDesc = "" +
@@ -722,13 +832,15 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x10.zuvaro.v1.EntryR\aentries\x12;\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2\x1a.zuvaro.v1.StatementCursorR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"\xae\x01\n" +
+	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"\xcd\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\x06cursor\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12%\n" +
-	"\x0einclude_proofs\x18\x05 \x01(\bR\rincludeProofs\"\xf7\x01\n" +
+	"\x0einclude_proofs\x18\x05 \x01(\bR\rincludeProofs\x12\x1d\n" +
+	"\n" +
+	"is_compact\x18\x06 \x01(\bR\tisCompact\"\xcd\x02\n" +
 	"\x10ReadFeedResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.zuvaro.v1.EntryR\aentries\x124\n" +
 	"\vnext_cursor\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\n" +
@@ -736,7 +848,17 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x03 \x01(\bR\tisCurrent\x121\n" +
 	"\x06blocks\x18\x04 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12/\n" +
-	"\x06proofs\x18\x05 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs2\xef\x01\n" +
+	"\x06proofs\x18\x05 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs\x125\n" +
+	"\vfeed_blocks\x18\x06 \x03(\v2\x14.zuvaro.v1.FeedBlockR\n" +
+	"feedBlocks\x12\x1d\n" +
+	"\n" +
+	"firm_names\x18\a \x03(\tR\tfirmNames\"\x9e\x01\n" +
+	"\tFeedBlock\x12/\n" +
+	"\x05block\x18\x01 \x01(\v2\x19.zuvaro.v1.ConfirmedBlockR\x05block\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x1a\n" +
+	"\boutcomes\x18\x03 \x03(\fR\boutcomes\x12\x14\n" +
+	"\x05sides\x18\x04 \x01(\fR\x05sides\x12\x14\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof2\xef\x01\n" +
 	"\fQueryService\x12I\n" +
 	"\n" +
 	"GetBalance\x12\x1c.zuvaro.v1.GetBalanceRequest\x1a\x1d.zuvaro.v1.GetBalanceResponse\x12O\n" +
@@ -755,7 +877,7 @@ func file_zuvaro_v1_query_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_query_proto_rawDescData
 }
 
-var file_zuvaro_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_zuvaro_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zuvaro_v1_query_proto_goTypes = []any{
 	(*Entry)(nil),                // 0: zuvaro.v1.Entry
 	(*GetBalanceRequest)(nil),    // 1: zuvaro.v1.GetBalanceRequest
@@ -765,39 +887,42 @@ var file_zuvaro_v1_query_proto_goTypes = []any{
 	(*GetStatementResponse)(nil), // 5: zuvaro.v1.GetStatementResponse
 	(*ReadFeedRequest)(nil),      // 6: zuvaro.v1.ReadFeedRequest
 	(*ReadFeedResponse)(nil),     // 7: zuvaro.v1.ReadFeedResponse
-	(*Position)(nil),             // 8: zuvaro.v1.Position
-	(*Account)(nil),              // 9: zuvaro.v1.Account
-	(*HeightRange)(nil),          // 10: zuvaro.v1.HeightRange
-	(*ConfirmedBlock)(nil),       // 11: zuvaro.v1.ConfirmedBlock
-	(*OutcomeProof)(nil),         // 12: zuvaro.v1.OutcomeProof
+	(*FeedBlock)(nil),            // 8: zuvaro.v1.FeedBlock
+	(*Position)(nil),             // 9: zuvaro.v1.Position
+	(*Account)(nil),              // 10: zuvaro.v1.Account
+	(*HeightRange)(nil),          // 11: zuvaro.v1.HeightRange
+	(*ConfirmedBlock)(nil),       // 12: zuvaro.v1.ConfirmedBlock
+	(*OutcomeProof)(nil),         // 13: zuvaro.v1.OutcomeProof
 }
 var file_zuvaro_v1_query_proto_depIdxs = []int32{
-	8,  // 0: zuvaro.v1.Entry.position:type_name -> zuvaro.v1.Position
-	9,  // 1: zuvaro.v1.GetBalanceResponse.account:type_name -> zuvaro.v1.Account
+	9,  // 0: zuvaro.v1.Entry.position:type_name -> zuvaro.v1.Position
+	10, // 1: zuvaro.v1.GetBalanceResponse.account:type_name -> zuvaro.v1.Account
 	4,  // 2: zuvaro.v1.GetStatementRequest.cursor:type_name -> zuvaro.v1.StatementCursor
-	10, // 3: zuvaro.v1.StatementCursor.range:type_name -> zuvaro.v1.HeightRange
-	8,  // 4: zuvaro.v1.StatementCursor.position:type_name -> zuvaro.v1.Position
-	10, // 5: zuvaro.v1.GetStatementResponse.range:type_name -> zuvaro.v1.HeightRange
-	9,  // 6: zuvaro.v1.GetStatementResponse.opening:type_name -> zuvaro.v1.Account
-	9,  // 7: zuvaro.v1.GetStatementResponse.closing:type_name -> zuvaro.v1.Account
+	11, // 3: zuvaro.v1.StatementCursor.range:type_name -> zuvaro.v1.HeightRange
+	9,  // 4: zuvaro.v1.StatementCursor.position:type_name -> zuvaro.v1.Position
+	11, // 5: zuvaro.v1.GetStatementResponse.range:type_name -> zuvaro.v1.HeightRange
+	10, // 6: zuvaro.v1.GetStatementResponse.opening:type_name -> zuvaro.v1.Account
+	10, // 7: zuvaro.v1.GetStatementResponse.closing:type_name -> zuvaro.v1.Account
 	0,  // 8: zuvaro.v1.GetStatementResponse.entries:type_name -> zuvaro.v1.Entry
 	4,  // 9: zuvaro.v1.GetStatementResponse.next_cursor:type_name -> zuvaro.v1.StatementCursor
-	8,  // 10: zuvaro.v1.ReadFeedRequest.cursor:type_name -> zuvaro.v1.Position
+	9,  // 10: zuvaro.v1.ReadFeedRequest.cursor:type_name -> zuvaro.v1.Position
 	0,  // 11: zuvaro.v1.ReadFeedResponse.entries:type_name -> zuvaro.v1.Entry
-	8,  // 12: zuvaro.v1.ReadFeedResponse.next_cursor:type_name -> zuvaro.v1.Position
-	11, // 13: zuvaro.v1.ReadFeedResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	12, // 14: zuvaro.v1.ReadFeedResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	1,  // 15: zuvaro.v1.QueryService.GetBalance:input_type -> zuvaro.v1.GetBalanceRequest
-	3,  // 16: zuvaro.v1.QueryService.GetStatement:input_type -> zuvaro.v1.GetStatementRequest
-	6,  // 17: zuvaro.v1.QueryService.ReadFeed:input_type -> zuvaro.v1.ReadFeedRequest
-	2,  // 18: zuvaro.v1.QueryService.GetBalance:output_type -> zuvaro.v1.GetBalanceResponse
-	5,  // 19: zuvaro.v1.QueryService.GetStatement:output_type -> zuvaro.v1.GetStatementResponse
-	7,  // 20: zuvaro.v1.QueryService.ReadFeed:output_type -> zuvaro.v1.ReadFeedResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 12: zuvaro.v1.ReadFeedResponse.next_cursor:type_name -> zuvaro.v1.Position
+	12, // 13: zuvaro.v1.ReadFeedResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	13, // 14: zuvaro.v1.ReadFeedResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	8,  // 15: zuvaro.v1.ReadFeedResponse.feed_blocks:type_name -> zuvaro.v1.FeedBlock
+	12, // 16: zuvaro.v1.FeedBlock.block:type_name -> zuvaro.v1.ConfirmedBlock
+	1,  // 17: zuvaro.v1.QueryService.GetBalance:input_type -> zuvaro.v1.GetBalanceRequest
+	3,  // 18: zuvaro.v1.QueryService.GetStatement:input_type -> zuvaro.v1.GetStatementRequest
+	6,  // 19: zuvaro.v1.QueryService.ReadFeed:input_type -> zuvaro.v1.ReadFeedRequest
+	2,  // 20: zuvaro.v1.QueryService.GetBalance:output_type -> zuvaro.v1.GetBalanceResponse
+	5,  // 21: zuvaro.v1.QueryService.GetStatement:output_type -> zuvaro.v1.GetStatementResponse
+	7,  // 22: zuvaro.v1.QueryService.ReadFeed:output_type -> zuvaro.v1.ReadFeedResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_query_proto_init() }
@@ -814,7 +939,7 @@ func file_zuvaro_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_query_proto_rawDesc), len(file_zuvaro_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
