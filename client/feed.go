@@ -58,7 +58,8 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *FeedPage, err error) {
 		c.feedPages.readPage(ctx, &c.pool.downloads, func(ctx context.Context, pageSize uint32) (entryCount int) {
 			page, err = c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
-				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IsCompact: true,
+				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow,
+				IncludeProofs: true, IsCompact: true,
 			})
 			if err != nil {
 				return 0
@@ -127,8 +128,8 @@ func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.Re
 		}
 		return nil, err
 	}
-	if len(response.GetEntries()) > 0 {
-		return nil, fmt.Errorf("%w: the feed has entries without a receipt; a node before release 0.5.0 ignores is_compact", verify.ErrInvalid)
+	if err := compactEntries(response); err != nil {
+		return nil, err
 	}
 	page := &FeedPage{NextCursor: parsePosition(response.GetNextCursor()), IsCurrent: response.GetIsCurrent()}
 	blocks, cursor := response.GetFeedBlocks(), parsePosition(message.GetCursor())
@@ -181,6 +182,33 @@ func (p *FeedPage) getEntriesBefore(cursor types.Position) []FeedEntry {
 
 // maxFollowTime is how long a node waits for the next block.
 const maxFollowTime = 3 * time.Second
+
+// compactEntries converts the answer of a node of release 0.4.0, which ignores is_compact, and serves clients during an upgrade.
+// The proof of one outcome is also its joint proof.
+func compactEntries(response *zuvarov1.ReadFeedResponse) error {
+	entries, blocks := response.GetEntries(), map[uint64]*zuvarov1.ConfirmedBlock{}
+	for _, block := range response.GetBlocks() {
+		blocks[block.GetHeight()] = block
+	}
+	for _, proof := range response.GetProofs() {
+		outcome, err := types.DecodeOutcome(proof.GetOutcome())
+		if err != nil {
+			return err
+		}
+		position, sides := proof.GetPosition(), byte(0)
+		response.FirmNames = append(response.FirmNames, make([]string, max(int(outcome.Firm)+1-len(response.FirmNames), 0))...)
+		for ; len(entries) > 0 && parsePosition(entries[0].GetPosition()) == parsePosition(position); entries = entries[1:] {
+			sides, response.FirmNames[outcome.Firm] = sides|zuvarov1.GetFeedSide(entries[0].GetDirection() == "debit"), entries[0].GetFirm()
+		}
+		response.FeedBlocks = append(response.FeedBlocks, &zuvarov1.FeedBlock{
+			Block: blocks[position.GetHeight()], Indexes: []uint32{position.GetIndex()}, Outcomes: [][]byte{proof.GetOutcome()}, Sides: []byte{sides}, Proof: proof.GetProof(),
+		})
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%w: the feed has %d entries without a receipt", verify.ErrInvalid, len(entries))
+	}
+	return nil
+}
 
 // verifyFeedBlock returns the entries of message in order, of which there is at least one.
 func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1.FeedBlock, firmNames []string) ([]FeedEntry, error) {

@@ -5,6 +5,8 @@ import "slices"
 const (
 	// prunedLevelCount is the number of levels, from the leaves up, that a PrunedMerkleTree does not store.
 	prunedLevelCount = 3
+	// PrunedGroupLength aligned leaves share one stored node. A proof needs only the leaves of the groups of the proven ones.
+	PrunedGroupLength = 1 << prunedLevelCount
 	// leafRunLength leaves fill the 16 lanes of HashPairs on each of those levels.
 	leafRunLength = 16 << prunedLevelCount
 )

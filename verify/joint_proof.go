@@ -5,9 +5,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// usualOutcomeBytes fits an encoded transfer whose reference is a UUID.
-const usualOutcomeBytes = 80
-
 // verifyJointProof checks that proof places leaves at the ascending indexes, among leafCount leaves, under root.
 func verifyJointProof(indexes []int, leaves []types.Hash, leafCount int, proof []types.Hash, root types.Hash) (*crypto.MerkleSubset, bool) {
 	usedCount := 0
@@ -25,17 +22,14 @@ func (c *Confirmation) VerifyScatteredOutcomes(outcomes []types.Outcome, indexes
 	if len(indexes) != len(outcomes) {
 		return nil, newInvalidError("%d outcomes have %d indexes", len(outcomes), len(indexes))
 	}
-	leafIndexes, encodings, buffer := make([]int, len(outcomes)), make([][]byte, len(outcomes)), make([]byte, 0, len(outcomes)*usualOutcomeBytes)
-	for offset := range outcomes {
-		if err := outcomes[offset].Validate(); err != nil {
-			return nil, newInvalidError("outcome %d: %w", indexes[offset], err)
-		}
-		start := len(buffer)
-		buffer = outcomes[offset].AppendTo(buffer)
-		leafIndexes[offset], encodings[offset] = int(indexes[offset]), buffer[start:]
+	leaves, err := hashOutcomes(outcomes, func(offset int) int { return int(indexes[offset]) })
+	if err != nil {
+		return nil, err
 	}
-	leaves := make([]types.Hash, len(outcomes))
-	crypto.HashMessages(leaves, encodings)
+	leafIndexes := make([]int, len(indexes))
+	for offset, index := range indexes {
+		leafIndexes[offset] = int(index)
+	}
 	nodes, isValid := verifyJointProof(leafIndexes, leaves, int(outcomeCount), proof, c.NextContext.ResultsRoot)
 	if !isValid {
 		return nil, newInvalidError("%d outcomes are not under the results root of height %d", len(outcomes), c.GetHeight())

@@ -3,6 +3,8 @@ package verify
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"slices"
+	"sync"
 )
 
 // Receipt proves one outcome of the block whose commit proof accompanies it.
@@ -51,12 +53,9 @@ type OutcomeRange struct {
 // VerifyOutcomes checks that proof places outcomes under the confirmed results root, and keeps the
 // slice. It does not check the certificates; LightClient.VerifyConfirmation does, once for each block.
 func (c *Confirmation) VerifyOutcomes(outcomes []types.Outcome, proof RangeProof) (*OutcomeRange, error) {
-	leaves := make([]types.Hash, len(outcomes))
-	for index := range outcomes {
-		if err := outcomes[index].Validate(); err != nil {
-			return nil, newInvalidError("outcome %d: %w", int(proof.FirstIndex)+index, err)
-		}
-		leaves[index] = outcomes[index].GetHash()
+	leaves, err := hashOutcomes(outcomes, func(offset int) int { return int(proof.FirstIndex) + offset })
+	if err != nil {
+		return nil, err
 	}
 	nodes, err := crypto.NewMerkleRange(leaves, int(proof.FirstIndex), int(proof.OutcomeCount), proof.Hashes)
 	if err != nil {
@@ -71,6 +70,23 @@ func (c *Confirmation) VerifyOutcomes(outcomes []types.Outcome, proof RangeProof
 		verified.nodes = nodes
 	}
 	return verified, nil
+}
+
+var idleHashers = sync.Pool{New: func() any { return new(types.OutcomeHasher) }}
+
+// hashOutcomes validates outcomes and returns their leaves. getIndex gives the index in the block for an error.
+func hashOutcomes(outcomes []types.Outcome, getIndex func(offset int) int) ([]types.Hash, error) {
+	for offset := range outcomes {
+		if err := outcomes[offset].Validate(); err != nil {
+			return nil, newInvalidError("outcome %d: %w", getIndex(offset), err)
+		}
+	}
+	hasher := idleHashers.Get().(*types.OutcomeHasher) //nolint:forcetypeassert // New makes every element.
+	defer idleHashers.Put(hasher)
+	for offset := range outcomes {
+		hasher.AddOutcome(&outcomes[offset])
+	}
+	return slices.Clone(hasher.Finish()), nil
 }
 
 // GetPosition returns the position of Outcomes[offset].

@@ -119,7 +119,7 @@ func TestFalsifiedQueryAnswersAreRejected(t *testing.T) {
 		"feed block without an outcome": readFeed(func(r *zuvarov1.ReadFeedResponse) {
 			r.FeedBlocks[0] = &zuvarov1.FeedBlock{Block: r.FeedBlocks[0].Block}
 		}),
-		"feed that is not compact": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks, r.Entries = nil, []*zuvarov1.Entry{{}} }),
+		"feed entry without an outcome": readFeed(func(r *zuvarov1.ReadFeedResponse) { r.FeedBlocks, r.Entries = nil, []*zuvarov1.Entry{{}} }),
 		"repeated feed entry": readFeed(func(r *zuvarov1.ReadFeedResponse) {
 			r.FeedBlocks = append(r.FeedBlocks, r.FeedBlocks[len(r.FeedBlocks)-1])
 		}),

@@ -82,7 +82,7 @@ func (s *service) ListEvidence(ctx context.Context, request *connect.Request[zuv
 		return nil, convertEvidenceError(err)
 	}
 	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{
-		Cases: convertCases(list.Cases), TotalCount: uint32(list.TotalCount), DamagedCount: uint32(list.DamagedCount),
+		Cases: limitPageBytes(convertCases(list.Cases)), TotalCount: uint32(list.TotalCount), DamagedCount: uint32(list.DamagedCount),
 		MissingHeightCount: uint64(list.MissingHeightCount),
 	}), nil
 }

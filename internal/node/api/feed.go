@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
@@ -20,8 +19,8 @@ const (
 	// A follower decodes up to readAheadCount blocks beyond the one that a feed reads, from the archive or after a block of minReadAheadOutcomes.
 	readAheadCount       = 8
 	minReadAheadOutcomes = 1024
-	// fieldBytes covers the tag and the length of a field, or an index with its sides.
-	fieldBytes = 4
+	// feedOutcomeBytes covers the longest outcome of a FeedBlock, with its index and its sides.
+	feedOutcomeBytes = 160
 )
 
 // feedPage collects a firm's entries by scanning consecutive blocks. It uses no index, so it cannot
@@ -211,36 +210,30 @@ func (p *feedPage) addEntries(block *history.Block, confirmed *zuvarov1.Confirme
 	return selected
 }
 
-// appendCounted appends message to a repeated field, and adds its size there to byteCount.
-func appendCounted[T proto.Message](field []T, message T, byteCount *int) []T {
-	*byteCount += fieldBytes + proto.Size(message)
-	return append(field, message)
-}
-
 // addFeedBlock is addEntries for a compact page.
 func (p *feedPage) addFeedBlock(block *history.Block, confirmed *zuvarov1.ConfirmedBlock, selected []feedOutcome) []feedOutcome {
-	message, previousByteCount := &zuvarov1.FeedBlock{Block: confirmed}, p.byteCount
-	var indexes []int
-	var buffer []byte
+	message, indexes := &zuvarov1.FeedBlock{Block: confirmed}, []int(nil)
 	// The path of an index adds at most one hash for each level below its meeting with the previous path.
-	previousIndex := 2*block.Results.GetOutcomeCount() + selected[0].index
-	for ; len(selected) > 0 && !p.isFull(); selected, p.remainingCount = selected[1:], p.remainingCount-1 {
+	previousIndex, byteBound := 2*block.Results.GetOutcomeCount()+selected[0].index, p.byteCount
+	for ; len(selected) > 0 && len(indexes) < p.remainingCount && byteBound < maxPageBytes; selected = selected[1:] {
 		index := selected[0].index
-		outcome := block.Results.GetOutcome(index)
-		if cap(buffer) < entryBytes {
-			buffer = make([]byte, 0, min(len(selected), 32)*entryBytes)
-		}
-		buffer = outcome.AppendTo(buffer)
-		message.Indexes, message.Sides, message.Outcomes = append(message.Indexes, uint32(index)), append(message.Sides, selected[0].sides), append(message.Outcomes, buffer)
-		p.byteCount += 2*fieldBytes + len(buffer) + crypto.HashSize*bits.Len(uint(index^previousIndex))
-		indexes, previousIndex, buffer = append(indexes, index), index, buffer[len(buffer):]
-		for id := len(p.response.FirmNames); id <= int(outcome.Firm); id++ {
+		message.Indexes, message.Sides = append(message.Indexes, uint32(index)), append(message.Sides, selected[0].sides)
+		byteBound += feedOutcomeBytes + crypto.HashSize*bits.Len(uint(index^previousIndex))
+		indexes, previousIndex = append(indexes, index), index
+	}
+	outcomes, proof := block.Results.ProveOutcomes(indexes)
+	message.Outcomes, message.Proof = make([][]byte, len(outcomes)), concatenateHashes(proof)
+	buffer := make([]byte, 0, len(outcomes)*feedOutcomeBytes/2)
+	for offset := range outcomes {
+		start := len(buffer)
+		buffer = outcomes[offset].AppendTo(buffer)
+		message.Outcomes[offset] = buffer[start:]
+		for id := len(p.response.FirmNames); id <= int(outcomes[offset].Firm); id++ {
 			p.response.FirmNames = append(p.response.FirmNames, p.getFirmName(types.FirmID(id)))
 		}
 	}
-	message.Proof, p.byteCount = concatenateHashes(block.Results.ProveSubset(indexes)), previousByteCount
 	p.response.FeedBlocks = appendCounted(p.response.FeedBlocks, message, &p.byteCount)
-	if len(selected) > 0 {
+	if p.remainingCount -= len(indexes); len(selected) > 0 {
 		p.remainingCount = 0
 	}
 	return selected

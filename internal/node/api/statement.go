@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// maxPageBytes ends a page below the 4 MiB that gRPC libraries accept by default.
-	maxPageBytes = 3 << 20
 	// Each height of a statement costs a read of the log or the archive. A page has at most minPageHeights, or one for each
 	// outcomesPerPageHeight of its page_size. No limit depends on time, so that a client can compare the pages of several nodes.
 	minPageHeights        = 64

@@ -10,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/prefetch"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -23,6 +25,9 @@ const (
 	snapshotTimeout = 10 * time.Minute
 	// listTimeout bounds the listing of one source's snapshots.
 	listTimeout = 5 * time.Second
+	// A replay reads this many blocks ahead of the one that it applies.
+	logReadDepth     = 2
+	archiveReadDepth = 8
 )
 
 // ReplayConfig holds the dependencies of a Replayer.
@@ -54,10 +59,13 @@ type replay struct {
 	// reachedHeight is the last executed height, for error messages.
 	reachedHeight atomic.Uint64
 
-	// lock guards state and expiry.
-	lock   chan struct{}
-	state  *chain.State
-	expiry *time.Timer
+	// lock guards the remaining fields.
+	lock  chan struct{}
+	state *chain.State
+	// pending, unless it is nil, has to reach pendingHeight before state is usable.
+	pending       *chain.Replay
+	pendingHeight types.Height
+	expiry        *time.Timer
 }
 
 // NewReplayer returns a replayer that reads blocks from the store of history.
@@ -181,7 +189,7 @@ func (r *replay) advanceState(ctx context.Context, height types.Height) error {
 		return err
 	}
 	if r.state.GetView().Context != *expected {
-		r.state = nil
+		r.setState(nil)
 		return fmt.Errorf("the replayed state of height %d differs from the committed one", height)
 	}
 	return nil
@@ -199,11 +207,13 @@ func (r *replay) releaseLock() {
 func (r *replay) dropState() {
 	select {
 	case r.lock <- struct{}{}:
-		r.state = nil
+		r.setState(nil)
 		<-r.lock
 	default: // The caller that holds the lock restarts the timer.
 	}
 }
+
+func (r *replay) setState(state *chain.State) { r.state, r.pending = state, nil }
 
 // getNextHeight returns the first height that the state has not executed.
 func (r *replay) getNextHeight() types.Height { return r.state.GetView().GetHeight() }
@@ -212,8 +222,8 @@ func (r *replay) getNextHeight() types.Height { return r.state.GetView().GetHeig
 func (r *replay) loadBaseState(ctx context.Context, height types.Height) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), snapshotTimeout)
 	defer cancel()
-	if r.state != nil && r.getNextHeight() > height+1 {
-		r.state = nil
+	if r.state != nil && (r.getNextHeight() > height+1 || (r.pending != nil && r.pendingHeight > height)) {
+		r.setState(nil)
 	}
 	for _, source := range r.config.Snapshots {
 		for _, snapshotHeight := range slices.Backward(listSnapshots(ctx, source, height)) {
@@ -222,7 +232,7 @@ func (r *replay) loadBaseState(ctx context.Context, height types.Height) error {
 			}
 			// A snapshot that was just removed or is damaged only makes the replay longer.
 			if state, err := r.readSnapshot(ctx, source, snapshotHeight); err == nil {
-				r.state = state
+				r.setState(state)
 				return nil
 			}
 		}
@@ -254,21 +264,41 @@ func (r *replay) readSnapshot(ctx context.Context, source SnapshotSource, height
 	return source.ReadSnapshot(ctx, *expected)
 }
 
+// replayBlocks applies the stored results, which is several times faster than executing the blocks. The state root then checks them all.
 func (r *replay) replayBlocks(ctx context.Context, lastHeight types.Height) error {
-	for height := r.getNextHeight(); height <= lastHeight; height++ {
-		if r.reachedHeight.Store(uint64(height - 1)); ctx.Err() != nil {
-			return ctx.Err()
+	for r.pending != nil || r.getNextHeight() <= lastHeight {
+		if r.pending == nil {
+			r.pending, r.pendingHeight = r.state.BeginReplay(lastHeight), lastHeight
 		}
-		committed, err := r.history.config.Store.ReadCommitted(height)
+		if err := r.applyPendingBlocks(ctx); err != nil {
+			return err
+		}
+		err := r.pending.Finish()
+		if r.pending = nil; err != nil {
+			r.setState(nil)
+			return fmt.Errorf("replay to height %d: %w", r.pendingHeight, err)
+		}
+	}
+	return nil
+}
+
+func (r *replay) applyPendingBlocks(ctx context.Context) error {
+	firstHeight, depth := r.getNextHeight(), logReadDepth
+	if r.reachedHeight.Store(uint64(firstHeight - 1)); firstHeight <= r.history.GetPrunedHeight() {
+		depth = archiveReadDepth
+	}
+	for committed, err := range prefetch.ReadInOrder(ctx, int(r.pendingHeight+1-firstHeight), depth, func(_ context.Context, offset int) (*store.Committed, error) {
+		return r.history.config.Store.ReadCommitted(firstHeight + types.Height(offset))
+	}) {
+		height := r.getNextHeight()
 		if err != nil {
 			return convertStoreError(height, err)
 		}
-		r.state.AdoptCommittedProtocol(committed.NextContext)
-		result, err := r.state.ExecuteBlock(committed.Block)
-		if err != nil {
+		if _, err := r.pending.ApplyBlock(committed.Block, committed.Results, committed.NextContext); err != nil {
+			r.setState(nil)
 			return fmt.Errorf("replay block %d: %w", height, err)
 		}
-		r.state.Commit(result)
+		r.reachedHeight.Store(uint64(height))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,8 +35,9 @@ type accountReport struct {
 
 func newAccountGetCommand() *cobra.Command {
 	var isJSON bool
-	var height uint64
+	var height types.Height
 	var proofPath string
+	var endTime time.Time
 	command := &cobra.Command{
 		Use:   "get ID",
 		Short: "Print the current balance, or a past one, optionally with a proof",
@@ -43,7 +45,10 @@ func newAccountGetCommand() *cobra.Command {
 	}
 	flags := addClientFlags(command, defaultReadTimeout)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the account as JSON")
-	command.Flags().Uint64Var(&height, "height", 0, "print the balance after the block of this `HEIGHT`")
+	command.Flags().Uint64Var((*uint64)(&height), "height", 0, "print the balance after the block of this `HEIGHT`")
+	command.Flags().TimeVar(&endTime, "before", time.Time{}, timeLayouts,
+		"print the balance after the last block before this `TIME`; a date means 00:00 UTC, which ends the day before")
+	command.MarkFlagsMutuallyExclusive("height", "before")
 	addFileFlag(command, &proofPath, "proof", "json", "verify the balance, and write its proof to this `FILE`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := parseAccountID(arguments[0])
@@ -58,7 +63,13 @@ func newAccountGetCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		account, err := readBalance(command.Context(), c, id, types.Height(height), proofPath)
+		var account client.Account
+		if command.Flags().Changed("before") {
+			height, err = findHeightBefore(command.Context(), c, id, endTime)
+		}
+		if err == nil {
+			account, err = readBalance(command.Context(), c, id, height, proofPath)
+		}
 		if errors.Is(err, client.ErrNotFound) {
 			return fmt.Errorf("account %d does not exist, or this firm may not read it", id)
 		}
@@ -73,6 +84,23 @@ func newAccountGetCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// findHeightBefore returns the height of the last block before endTime, once no further block can have such a time.
+func findHeightBefore(ctx context.Context, c *client.Client, id types.AccountID, endTime time.Time) (types.Height, error) {
+	if endTime.Before(time.UnixMilli(1)) {
+		endTime = time.UnixMilli(1) // The zero time would be no bound.
+	}
+	statement, err := c.GetStatement(ctx, id, client.StatementRange{StartTime: endTime, EndTime: endTime}, 0)
+	switch {
+	case err != nil:
+		return 0, err
+	case statement.IsProvisional:
+		return 0, fmt.Errorf("--before %s is in the future; omit it for the current balance", endTime.Format(time.RFC3339Nano))
+	case statement.LastHeight == 0:
+		return 0, errors.New("the chain has no block before the time of --before")
+	}
+	return statement.LastHeight, nil
 }
 
 // readBalance returns an account at height, or now for 0. With a proofPath it saves the verified proof.

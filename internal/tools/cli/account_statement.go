@@ -18,6 +18,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+var timeLayouts = []string{time.RFC3339, time.DateOnly}
+
 func newAccountStatementCommand() *cobra.Command {
 	var bounds client.StatementRange
 	var isJSON bool
@@ -31,7 +33,7 @@ The closing balance comes last, and only if the entries add up to it. If --end
 has just passed, the command waits for the block that closes the period.`,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	flags, timeLayouts := addClientFlags(command, defaultReadTimeout), []string{time.RFC3339, time.DateOnly}
+	flags := addClientFlags(command, defaultReadTimeout)
 	command.Flags().Uint64Var((*uint64)(&bounds.FirstHeight), "first-height", 0, "first `HEIGHT` to include")
 	command.Flags().Uint64Var((*uint64)(&bounds.LastHeight), "last-height", 0, "last `HEIGHT` to include")
 	command.Flags().TimeVar(&bounds.StartTime, "start", time.Time{}, timeLayouts, "include the blocks from this `TIME`")
