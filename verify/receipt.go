@@ -1,10 +1,11 @@
 package verify
 
 import (
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"slices"
 	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Receipt proves one outcome of the block whose commit proof accompanies it.
