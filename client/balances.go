@@ -25,7 +25,8 @@ func (c *Client) GetBalance(ctx context.Context, id types.AccountID, height type
 		return Account{}, err
 	}
 	read := quorumRead[Account]{
-		ownFirm: ownFirm, workTime: historyReadTime, confirms: func(witness, candidate Account) bool { return witness == candidate },
+		ownFirm: ownFirm, workTime: historyReadTime, readsHistory: true,
+		confirms: func(witness, candidate Account) bool { return witness == candidate },
 		send: func(ctx context.Context, n *node) (Account, error) {
 			response, err := callAuthorized(ctx, c, n, n.Query.GetBalance, &zuvarov1.GetBalanceRequest{Id: uint64(id), Height: uint64(height)})
 			if err != nil {
@@ -34,7 +35,7 @@ func (c *Client) GetBalance(ctx context.Context, id types.AccountID, height type
 			return newAccount(response.GetAccount(), response.GetHeight(), height)
 		},
 	}
-	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (Account, error) {
+	account, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (Account, error) {
 		account, err := read.runPass(ctx, c)
 		if !errors.Is(err, ErrNoQuorum) {
 			return account, err
@@ -45,6 +46,7 @@ func (c *Client) GetBalance(ctx context.Context, id types.AccountID, height type
 		}
 		return list.accounts[0], nil
 	})
+	return account, explainMissingHistory(err)
 }
 
 // ProveBalance is GetBalance with a verified proof, whose Encode method gives the file that
@@ -56,7 +58,7 @@ func (c *Client) ProveBalance(ctx context.Context, id types.AccountID, height ty
 	}
 	list, err := c.newBalanceProofRead(ownFirm, id, height).fetchAnswer(ctx, c)
 	if err != nil {
-		return Account{}, nil, err
+		return Account{}, nil, explainMissingHistory(err)
 	}
 	return list.accounts[0], list.file, nil
 }
@@ -74,7 +76,7 @@ func (c *Client) newBalanceProofRead(ownFirm string, id types.AccountID, height 
 		return list, checkReadHeight(uint64(list.height), minHeight)
 	})
 	if height != 0 {
-		read.isProven = read.isProvenAtItsHeight
+		read.isProven, read.readsHistory = read.isProvenAtItsHeight, true
 	}
 	return read
 }

@@ -60,6 +60,7 @@ type Client struct {
 	feedStallCount atomic.Int64
 
 	feedPages, statementPages pageSizer
+	followers                 followerFinder
 }
 
 // firm is a firm whose key the client holds.

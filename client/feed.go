@@ -85,7 +85,7 @@ func (c *Client) runFeedPass(ctx context.Context, ownFirm string, workTime time.
 	var pages []answer[*FeedPage]
 	var selected *FeedPage
 	err := request[*FeedPage]{
-		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: workTime,
+		getCandidates: func() []*node { return c.getHistoryNodes(ownFirm) }, workTime: workTime,
 		send: func(ctx context.Context, n *node) (*FeedPage, error) { return c.readFeedPage(ctx, n, message) },
 	}.collectAnswers(ctx, c.pool, quorum, func(n *node, page *FeedPage) bool {
 		pages = append(pages, answer[*FeedPage]{node: n, value: page})

@@ -123,7 +123,9 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 		case isPermanent(answer.err):
 			refusal, refusingNodes = answer.err, append(refusingNodes, answer.node)
 		case lacksHistory(answer.err):
-			historyErr = answer.err
+			if historyErr == nil { // Own nodes come first, and know most.
+				historyErr = answer.err
+			}
 		default:
 			transientErr = answer.err
 		}

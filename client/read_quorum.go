@@ -21,6 +21,8 @@ type quorumRead[T any] struct {
 	ownFirm string
 	// workTime is how much longer than a trivial request a healthy node may take.
 	workTime time.Duration
+	// readsHistory asks the own followers first.
+	readsHistory bool
 	// send returns a node's answer, after verifying the proofs in it.
 	send func(context.Context, *node) (T, error)
 	// isProven, if set, reports whether value is correct whichever node sent it.
@@ -60,7 +62,11 @@ func retryRead[T any](ctx context.Context, c *Client, ownFirm string, runPass fu
 }
 
 func (r quorumRead[T]) runPass(ctx context.Context, c *Client) (T, error) {
-	quorum, candidates := c.getQuorum(r.ownFirm), c.getReadNodes(r.ownFirm)
+	quorum, getCandidates := c.getQuorum(r.ownFirm), c.getReadNodes
+	if r.readsHistory {
+		getCandidates = c.getHistoryNodes
+	}
+	candidates := getCandidates(r.ownFirm)
 	needsProof := !quorum.isReachableBy(ctx, candidates)
 	if needsProof && (r.isProven != nil || r.isProvenAtItsHeight != nil) {
 		candidates = c.pool.nodes

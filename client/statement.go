@@ -171,7 +171,7 @@ func convertBound(bound time.Time) int64 {
 }
 
 func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
-	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *zuvarov1.GetStatementResponse, err error) {
+	page, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *zuvarov1.GetStatementResponse, err error) {
 		c.statementPages.readPage(ctx, &c.pool.downloads, func(ctx context.Context, pageSize uint32) (entryCount int) {
 			sized := proto.CloneOf(message)
 			sized.PageSize = cmp.Or(message.PageSize, pageSize)
@@ -183,11 +183,12 @@ func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message 
 		})
 		return page, err
 	})
+	return page, explainMissingHistory(err)
 }
 
 func (c *Client) runStatementPass(ctx context.Context, ownFirm string, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
 	return quorumRead[*zuvarov1.GetStatementResponse]{
-		ownFirm: ownFirm, workTime: historyReadTime,
+		ownFirm: ownFirm, workTime: historyReadTime, readsHistory: true,
 		send: func(ctx context.Context, n *node) (*zuvarov1.GetStatementResponse, error) {
 			page, err := callAuthorized(ctx, c, n, n.Query.GetStatement, message)
 			if page.GetOpening() != nil && page.GetClosing() != nil {

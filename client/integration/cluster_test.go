@@ -51,6 +51,11 @@ func getFirmName(index int) string { return fmt.Sprintf("firm%02d", index) }
 // startCluster starts four validators of equal power. partitions lists the sides that the test will cut off.
 func startCluster(t *testing.T, partitions ...[]string) *cluster {
 	t.Helper()
+	return startConfiguredCluster(t, func(*devnet.InitOptions) {}, partitions...)
+}
+
+func startConfiguredCluster(t *testing.T, configure func(*devnet.InitOptions), partitions ...[]string) *cluster {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
@@ -60,6 +65,7 @@ func startCluster(t *testing.T, partitions ...[]string) *cluster {
 		options.Validators = append(options.Validators, tablefile.Validator{Name: fmt.Sprint("v", index), Firm: getFirmName(index), Power: 1})
 		options.Accounts = append(options.Accounts, tablefile.Account{ID: types.AccountID(index), Firm: getFirmName(index), Asset: usd, Balance: openingBalance})
 	}
+	configure(&options)
 	directory := filepath.Join(t.TempDir(), "devnet")
 	if err := devnet.Init(directory, options); err != nil {
 		t.Fatal(err)

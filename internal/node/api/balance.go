@@ -127,11 +127,7 @@ func (s *service) rewindAccount(ctx context.Context, account types.Account, curr
 	return account, err
 }
 
-const (
-	enableStatementsHint = "ask a follower, or a validator with index.statements = true"
-	oldStatementsHint    = "start at a later height, or list a follower that indexes the firm as an own endpoint in the client's config; " +
-		"it keeps statements for all time"
-)
+const enableStatementsHint = "ask a follower, or a validator with index.statements = true"
 
 // waitForStatements waits at most getCatchUpTimeout until the statements of firm have heights, which may be empty.
 func (s *service) waitForStatements(ctx context.Context, firm types.FirmID, heights store.Range) error {

@@ -99,7 +99,7 @@ func (s *service) classifyError(err error) *apiError {
 	case errors.Is(err, history.ErrUnavailable):
 		return newError(codeHistoryUnavailable, "%v", err)
 	case errors.Is(err, statements.ErrNotKept):
-		return newError(codeHistoryUnavailable, "%v; %s", err, oldStatementsHint)
+		return newError(codeHistoryUnavailable, "%v; a follower that indexes the firm keeps statements for all time", err)
 	case errors.Is(err, history.ErrBehind), errors.Is(err, statements.ErrPending), errors.Is(err, index.ErrUnavailable),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return newError(codeNodeBehind, "node at height %d cannot answer yet: %v", s.History.GetHeight(), err)

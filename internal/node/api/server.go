@@ -45,6 +45,8 @@ type ServerConfig struct {
 	Registerer      prometheus.Registerer
 	// IsCongested, if set, is bundler.Bundler.IsCongested.
 	IsCongested func() bool
+	// IsFollower lets reads use most cores, because no vote needs them.
+	IsFollower bool
 	// changeShares, if set, changes the capacities in tests.
 	changeShares func(*fairshare.Config)
 }

@@ -22,6 +22,8 @@ const (
 	descriptorDivisor = 6
 	// congestedIdleFactor lets a slot that serves no payment work a fifth of the time while payments are late.
 	congestedIdleFactor = 4
+	// minFollowerReadSlots lets a feed build its next pages while slots rest for the bytes of earlier ones.
+	minFollowerReadSlots = 3
 	// refusalLogInterval is the time between two log lines about one tenant.
 	refusalLogInterval = 10 * time.Second
 )
@@ -144,6 +146,11 @@ func newShares(config ServerConfig) *shares {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	shareConfig := newShareConfig(runtime.GOMAXPROCS(0), limit.Cur)
 	shareConfig.IsCongested = config.IsCongested
+	if config.IsFollower {
+		for _, lane := range []fairshare.Lane{readLane, blockLane} {
+			shareConfig.Lanes[lane].SlotCount, shareConfig.Lanes[lane].IdleFactor = max(runtime.GOMAXPROCS(0)/2, minFollowerReadSlots), 0
+		}
+	}
 	if config.changeShares != nil {
 		config.changeShares(&shareConfig)
 	}

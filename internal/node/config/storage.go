@@ -51,6 +51,11 @@ func (c *Config) validateStorage() error {
 	case settings.RetainHeights > 0 && settings.Location == "":
 		return &KeyError{"archive.retain_heights", "a node deletes only what it has archived", "set archive.location, or set this key to 0"}
 	}
+	for _, text := range c.Archive.DayEnds {
+		if _, err := archive.ParseDayEnd(text); err != nil {
+			return &KeyError{"archive.day_ends", err.Error(), `write HH:MM in UTC, such as "17:00"`}
+		}
+	}
 	return ValidateArchiveLocation(c.Archive)
 }
 

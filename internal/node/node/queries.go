@@ -13,7 +13,7 @@ import (
 func (n *node) openQueries() (err error) {
 	n.history = history.New(history.Config{
 		Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1,
-		GetView: n.replica.State.GetView, RequestConfirm: n.replica.RequestConfirm,
+		GetView: n.replica.State.GetView, RequestConfirm: n.replica.RequestConfirm, CacheBytes: n.getBlockCacheBytes(),
 	})
 	scope, unknownNames := n.getIndexScope()
 	if len(unknownNames) > 0 {

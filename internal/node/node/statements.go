@@ -11,6 +11,17 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// followerCacheBytes holds the blocks that several feeds read ahead.
+const followerCacheBytes = 256 << 20
+
+// getBlockCacheBytes returns 0, the default, on a validator.
+func (n *node) getBlockCacheBytes() int {
+	if n.home.ValidatorKey != nil {
+		return 0
+	}
+	return followerCacheBytes
+}
+
 // openStatements opens the statements of the indexed firms on a follower, and on a validator with index.statements.
 func (n *node) openStatements() {
 	settings, isValidator := &n.home.Config, n.home.ValidatorKey != nil

@@ -390,7 +390,7 @@ func (a *Archiver) copyFile(ctx context.Context, name string, mode WriteMode, op
 	return writeCompressedObject(ctx, a.getGuardedBucket(), name, mode, file)
 }
 
-// archiveSnapshot copies the store's newest snapshot, if the last archived one is an interval older or is unreadable.
+// archiveSnapshot copies the last snapshot of a day, or else the store's newest one if the last archived one is an interval older or is unreadable.
 func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 	heights, err := a.Store.ListSnapshots()
 	if err != nil || len(heights) == 0 {
@@ -401,7 +401,9 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 	if !a.unreadableSnapshots[previousHeight] {
 		minHeight += types.Height(a.Settings.SnapshotIntervalHeights)
 	}
-	if info.Height < minHeight {
+	if height := a.findDayEndSnapshot(heights, previousHeight); height != 0 {
+		info.Height = height
+	} else if info.Height < minHeight {
 		return nil
 	}
 	commit, err := a.Store.ReadCommit(info.Height)

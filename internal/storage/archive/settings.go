@@ -19,18 +19,19 @@ const (
 
 // Settings configures archiving and pruning. docs/storage.md describes both, and journal/firm-archive.md the defaults.
 type Settings struct {
-	Location                string `toml:"location" comment:"The firm's archive: a directory, or s3://BUCKET/PREFIX. Without one the node keeps every block."`
-	Writer                  string `toml:"writer" comment:"The name of the one node that writes the archive; the others only read it. Empty means this node."`
-	S3Endpoint              string `toml:"s3_endpoint" comment:"URL of the S3 service. It must be https, unless it is a loopback address. The keys are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
-	S3Region                string `toml:"s3_region" comment:"Empty selects the region of an Amazon endpoint, or else us-east-1."`
-	SegmentHeights          uint64 `toml:"segment_heights" comment:"Heights in one archive object. An existing archive keeps its own value."`
-	SnapshotIntervalHeights uint64 `toml:"snapshot_interval_heights" comment:"Least number of heights between archived snapshots."`
-	RetainHeights           int64  `toml:"retain_heights" comment:"Recent heights that stay on the local disk once archived. 0 deletes nothing. -1 is 1209600 with an S3 service on another machine, and otherwise 0."`
+	Location                string   `toml:"location" comment:"The firm's archive: a directory, or s3://BUCKET/PREFIX. Without one the node keeps every block."`
+	Writer                  string   `toml:"writer" comment:"The name of the one node that writes the archive; the others only read it. Empty means this node."`
+	S3Endpoint              string   `toml:"s3_endpoint" comment:"URL of the S3 service. It must be https, unless it is a loopback address. The keys are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	S3Region                string   `toml:"s3_region" comment:"Empty selects the region of an Amazon endpoint, or else us-east-1."`
+	SegmentHeights          uint64   `toml:"segment_heights" comment:"Heights in one archive object. An existing archive keeps its own value."`
+	SnapshotIntervalHeights uint64   `toml:"snapshot_interval_heights" comment:"Least number of heights between archived snapshots, besides those of day_ends."`
+	DayEnds                 []string `toml:"day_ends" comment:"Times of day, as HH:MM in UTC, before which the last snapshot is archived, so that a balance of that time is proven in seconds."`
+	RetainHeights           int64    `toml:"retain_heights" comment:"Recent heights that stay on the local disk once archived. 0 deletes nothing. -1 is 1209600 with an S3 service on another machine, and otherwise 0."`
 }
 
 // NewDefaultSettings returns settings that archive nothing until they have a Location.
 func NewDefaultSettings() Settings {
-	return Settings{SegmentHeights: 1000, SnapshotIntervalHeights: 86_400, RetainHeights: AutomaticRetention}
+	return Settings{SegmentHeights: 1000, SnapshotIntervalHeights: 86_400, DayEnds: []string{"00:00"}, RetainHeights: AutomaticRetention}
 }
 
 // IsS3 reports whether the location is in an S3 bucket.
