@@ -11,11 +11,11 @@ import (
 // maxCachedChecks is far above the epoch proofs of one file, and takes about 5 MB.
 const maxCachedChecks = 1 << 16
 
-// NewCachingScheme returns a scheme that skips the calls that scheme has already accepted. Give it to the
+// NewCachingScheme returns a scheme that skips the checks that scheme has already accepted, in any call. Give it to the
 // anchor that checks many files: the receipts of one block have the same certificates and epoch proofs.
 // It is safe for concurrent use.
 func NewCachingScheme(scheme types.Scheme) types.Scheme {
-	return &cachingScheme{Scheme: scheme, validCalls: map[types.Hash]bool{}}
+	return &cachingScheme{Scheme: scheme, acceptedKeys: map[types.Hash]bool{}}
 }
 
 // WithCachingScheme returns a copy of the anchor whose scheme is a NewCachingScheme of its own.
@@ -29,49 +29,58 @@ type cachingScheme struct {
 	types.Scheme
 
 	mutex sync.Mutex
-	// validCalls is keyed by the hash of every argument that the result depends on.
-	validCalls map[types.Hash]bool
+	// acceptedKeys holds the hash of every argument that a result depends on.
+	acceptedKeys map[types.Hash]bool
 }
 
 func (s *cachingScheme) Verify(checks ...types.SignatureCheck) bool {
-	var arguments []byte
+	var unknownChecks []types.SignatureCheck
+	var unknownKeys []types.Hash
 	for _, check := range checks {
-		validatorsHash := check.Validators.GetHash()
+		arguments, validatorsHash := make([]byte, 0, 512), check.Validators.GetHash()
 		for _, field := range [][]byte{validatorsHash[:], check.Message, check.Aggregate.Signers, check.Aggregate.Signature[:]} {
 			arguments = append(binary.AppendUvarint(arguments, uint64(len(field))), field...)
 		}
+		if key := crypto.HashTagged("zuvaro/cache/signatures", arguments); !s.isAccepted(key) {
+			unknownChecks, unknownKeys = append(unknownChecks, check), append(unknownKeys, key)
+		}
 	}
-	return s.verifyOnce(crypto.HashTagged("zuvaro/cache/signatures", arguments), func() bool { return s.Scheme.Verify(checks...) })
+	if len(unknownChecks) > 0 && !s.Scheme.Verify(unknownChecks...) {
+		return false
+	}
+	s.addAccepted(unknownKeys...)
+	return true
 }
 
-func (s *cachingScheme) VerifyPossession(validators []types.Validator) (err error) {
+func (s *cachingScheme) VerifyPossession(validators []types.Validator) error {
 	var arguments []byte
 	for index := range validators {
 		arguments = append(append(arguments, validators[index].PublicKey[:]...), validators[index].ProofOfPossession[:]...)
 	}
-	s.verifyOnce(crypto.HashTagged("zuvaro/cache/possession", arguments), func() bool {
-		err = s.Scheme.VerifyPossession(validators)
-		return err == nil
-	})
-	return err
+	key := crypto.HashTagged("zuvaro/cache/possession", arguments)
+	if s.isAccepted(key) {
+		return nil
+	}
+	if err := s.Scheme.VerifyPossession(validators); err != nil {
+		return err
+	}
+	s.addAccepted(key)
+	return nil
 }
 
-// verifyOnce returns the result of verifyCall, which it skips if that was true for key before.
-func (s *cachingScheme) verifyOnce(key types.Hash, verifyCall func() bool) bool {
-	s.mutex.Lock()
-	isCached := s.validCalls[key]
-	s.mutex.Unlock()
-	if isCached {
-		return true
-	}
-	if !verifyCall() {
-		return false
-	}
+func (s *cachingScheme) isAccepted(key types.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.validCalls) >= maxCachedChecks {
-		clear(s.validCalls)
+	return s.acceptedKeys[key]
+}
+
+func (s *cachingScheme) addAccepted(keys ...types.Hash) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.acceptedKeys)+len(keys) > maxCachedChecks {
+		clear(s.acceptedKeys)
 	}
-	s.validCalls[key] = true
-	return true
+	for _, key := range keys {
+		s.acceptedKeys[key] = true
+	}
 }

@@ -76,7 +76,7 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 		return
 	}
 	proposal := r.getSignedProposal(message)
-	if peer != r.config.Self && proposal.Verify(r.config.Scheme, r.view.ChainID, r.view.Validators) != nil {
+	if peer != r.config.Self && !r.verifyProposal(proposal, message.Manifest.Participation) {
 		r.filter.distrustPeer(peer)
 		return
 	}
@@ -95,6 +95,24 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 	if !r.round.isProposalRefused {
 		r.candidates.loadBlock(peer, message.Manifest, message.Polka == nil && isFromProposer)
 	}
+}
+
+// verifyProposal reports whether proposal is validly signed. It adds the block's participation data to that call of the scheme,
+// at a third of the cost of a call of its own. A caching scheme then answers the check of the block, which alone judges that data.
+func (r *roundRules) verifyProposal(proposal types.SignedStatement, participation *types.Aggregate) bool {
+	check, err := proposal.NewCheck(r.view.ChainID, r.view.Validators)
+	if err != nil {
+		return false
+	}
+	if parent := r.parentCommit; participation != nil && parent != nil {
+		confirm := types.SignedStatement{Aggregate: *participation, Statement: types.Statement{
+			Type: types.Confirm, Height: parent.Height, ParentTime: parent.ParentTime, ContextHash: parent.ContextHash, ValueHash: r.height.contextHash,
+		}}
+		if confirmCheck, err := confirm.NewCheck(r.view.ChainID, r.view.Validators); err == nil && r.config.Scheme.Verify(check, confirmCheck) {
+			return true
+		}
+	}
+	return r.config.Scheme.Verify(check)
 }
 
 func (r *roundRules) getSignedProposal(message *ProposalMessage) types.SignedStatement {

@@ -15,6 +15,8 @@ import (
 const (
 	// pingInterval separates the measurements of one peer during a stall or a quorum delay, and idlePingInterval otherwise.
 	pingInterval, idlePingInterval = 5 * time.Second, 30 * time.Second
+	// idlePingGap lengthens idlePingInterval in a large set, to at most 10 pings a second.
+	idlePingGap = 100 * time.Millisecond
 	// A peer whose delay exceeds longDelay is then pinged in every call of MeasureQuorumDelay, because a round lasts several delays.
 	longDelay = 500 * time.Millisecond
 	// A delay counts if it reaches minDelay, or exceeds the link's own round trip by minHiddenDelay, as behind a proxy.
@@ -54,6 +56,7 @@ func (p *Prober) GetQuorumDelay() time.Duration { return time.Duration(p.meter.q
 // answered. Without such a quorum it keeps the value. isStalled makes the pings more frequent.
 func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transport.PeerID, isStalled bool) {
 	isIdle := !isStalled && p.GetQuorumDelay() == 0
+	idleInterval := max(idlePingInterval, time.Duration(validators.GetCount())*idlePingGap)
 	type member struct {
 		delay time.Duration
 		power types.Power
@@ -70,7 +73,7 @@ func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transpo
 		} else if m.network.IsConnected(peer) {
 			state := cmp.Or(previous[peer], new(peerDelay))
 			m.peers[peer] = state
-			if m.sendPingIfDue(peer, state, isIdle); !state.answerTime.IsZero() {
+			if m.sendPingIfDue(peer, state, idleInterval, isIdle); !state.answerTime.IsZero() {
 				members = append(members, member{state.delay, validator.Power})
 			}
 		}
@@ -85,12 +88,12 @@ func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transpo
 	}
 }
 
-func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, isIdle bool) {
+func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, idleInterval time.Duration, isIdle bool) {
 	age := time.Since(state.pingTime)
 	if state.isPending && age > transport.MaxRoundTrip {
 		*state = peerDelay{}
 	}
-	isDue := age >= idlePingInterval || (!isIdle && (age >= pingInterval || state.delay > longDelay))
+	isDue := age >= idleInterval || (!isIdle && (age >= pingInterval || state.delay > longDelay))
 	if !state.isPending && isDue {
 		m.sendPing(peer, state)
 	} else if state.isPending && state.delay > longDelay {

@@ -1,12 +1,14 @@
 package health
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestQuorumDelayFollowsOnlyALastingDelayOfAQuorum(t *testing.T) {
@@ -146,4 +148,33 @@ func TestQuorumDelayFallsSoonAfterAReconnect(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdlePingsOfALargeSetAreLimitedToTenASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const validatorCount, seconds = 1000, 300
+		members := make([]types.Validator, validatorCount)
+		for index := range members {
+			key := transport.PeerID{byte(index), byte(index >> 8)}
+			members[index] = types.Validator{Name: fmt.Sprint("v", index), Firm: "firm", Power: 1, PublicKey: [96]byte{key[0], key[1]}, NodeKey: key}
+		}
+		validators, err := types.NewValidatorSet(members)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var prober *Prober
+		pingCount := 0
+		prober = NewProber(sendFunc(func(peer transport.PeerID, payload []byte) {
+			pingCount++
+			question, _ := decodeMessage(payload)
+			go prober.HandleMessage(peer, message{nonce: question.nonce, isAnswer: true}.encode())
+		}), nil)
+		for range seconds {
+			prober.MeasureQuorumDelay(validators, transport.PeerID{}, false)
+			time.Sleep(time.Second)
+		}
+		if pingCount < 2*validatorCount || pingCount > 10*seconds {
+			t.Errorf("%d pings in %d s, expected %d to %d", pingCount, seconds, 2*validatorCount, 10*seconds)
+		}
+	})
 }

@@ -143,11 +143,7 @@ func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 		return
 	}
 	if !received.isAnswer {
-		// A peer uses the first answer that it can decode, so releases can be mixed during a rolling restart.
-		state := p.getState()
-		for _, isDetailed := range []bool{true, false} {
-			p.network.Send(peer, transport.Health, message{isDetailed, received.nonce, true, state, types.NewTime(time.Now())}.encode())
-		}
+		p.network.Send(peer, transport.Health, message{true, received.nonce, true, p.getState(), types.NewTime(time.Now())}.encode())
 		return
 	}
 	p.meter.handleAnswer(peer, received)

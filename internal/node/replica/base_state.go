@@ -47,7 +47,7 @@ func (r *Replica) loadBaseState(replayHeight types.Height) (*store.Commit, error
 	if err != nil {
 		return nil, err
 	}
-	r.State, err = chain.NewState(r.config.Genesis, accountsFile, r.config.Scheme)
+	r.State, err = chain.NewState(r.config.Genesis, accountsFile, r.scheme)
 	return nil, errors.Join(err, accountsFile.Close())
 }
 
@@ -59,7 +59,7 @@ func (r *Replica) loadSnapshot(commit *store.Commit, replayHeight types.Height) 
 	if replayHeight <= commit.GetHeight() {
 		replayHeight = 0
 	}
-	state, err := chain.RestoreReplayBase(r.config.Genesis, bufio.NewReader(file), r.config.Scheme, commit.NextContext, replayHeight)
+	state, err := chain.RestoreReplayBase(r.config.Genesis, bufio.NewReader(file), r.scheme, commit.NextContext, replayHeight)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}

@@ -72,6 +72,8 @@ type Replica struct {
 	confirmRepair confirmRepair
 	// archiveReadCount is the number of peers' confirm requests that wait for the archive.
 	archiveReadCount int
+	// scheme is shared by consensus and the state, so that the check of a block does not repeat that of its participation data.
+	scheme types.Scheme
 }
 
 // heightState is discarded on a commit. Its maps are keyed by payload hash.
@@ -96,7 +98,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}}
+	r := &Replica{config: config, scheme: verify.NewCachingScheme(config.Scheme), Store: log, recent: map[types.Height]*recentCommit{}}
 	r.confirmRepair.gaps = map[types.Height]*confirmGap{}
 	r.snapshots.ignoresReplayBytes = config.IgnoresReplayBytes
 	if err := r.buildComponents(); err != nil {
@@ -130,7 +132,7 @@ func (r *Replica) buildComponents() error {
 		return err
 	}
 	machineConfig := consensus.Config{
-		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, IsKeyDerived: isKeyDerived, Nonce: r.deriveSecret("fence"),
+		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.scheme, Record: record, IsKeyDerived: isKeyDerived, Nonce: r.deriveSecret("fence"),
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
