@@ -2,9 +2,11 @@ package crypto
 
 import (
 	"crypto/rand"
+	"crypto/sha512"
 	"encoding/hex"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
@@ -20,7 +22,11 @@ type Seed [32]byte
 
 // Ed25519PrivateKey signs batches, credentials and block parts.
 type Ed25519PrivateKey struct {
-	key ed25519.PrivateKey
+	seed Seed
+	// scalar and noncePrefix are the expanded seed, which the library would compute again for each signature.
+	scalar      scalar.Scalar
+	noncePrefix [32]byte
+	publicKey   Ed25519PublicKey
 }
 
 // expandedKeyCacheSize bounds the cache of decompressed public keys, about 1.5 kB each.
@@ -42,30 +48,52 @@ func GenerateSeed() Seed {
 
 // NewEd25519PrivateKey derives a key from seed.
 func NewEd25519PrivateKey(seed Seed) *Ed25519PrivateKey {
-	return &Ed25519PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+	expanded := sha512.Sum512(seed[:])
+	expanded[0], expanded[31] = expanded[0]&248, expanded[31]&127|64
+	key := &Ed25519PrivateKey{seed: seed, noncePrefix: [32]byte(expanded[32:])}
+	_, _ = key.scalar.SetBytesModOrder(expanded[:32]) // It fails only for another length.
+	key.publicKey = multiplyBasepoint(&key.scalar)
+	return key
+}
+
+// multiplyBasepoint takes constant time.
+func multiplyBasepoint(factor *scalar.Scalar) (product [32]byte) {
+	(*curve.CompressedEdwardsY)(&product).SetEdwardsPoint(new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, factor))
+	return product
 }
 
 // GetSeed returns the secret seed of the key.
-func (k *Ed25519PrivateKey) GetSeed() Seed { return Seed(k.key.Seed()) }
+func (k *Ed25519PrivateKey) GetSeed() Seed { return k.seed }
 
 // GetPublicKey returns the public key.
-func (k *Ed25519PrivateKey) GetPublicKey() Ed25519PublicKey {
-	return Ed25519PublicKey(k.key[ed25519.SeedSize:])
-}
+func (k *Ed25519PrivateKey) GetPublicKey() Ed25519PublicKey { return k.publicKey }
 
-// Sign signs message.
+// Sign signs message as in RFC 8032.
 func (k *Ed25519PrivateKey) Sign(message []byte) Ed25519Signature {
-	return Ed25519Signature(ed25519.Sign(k.key, message))
+	return k.signWithNoise(nil, message)
 }
 
 // SignRandomized returns a signature of message that differs in every call. It is an ordinary Ed25519 signature whose
 // nonce also depends on the operating system's random source.
 func (k *Ed25519PrivateKey) SignRandomized(message []byte) Ed25519Signature {
-	signature, err := k.key.Sign(rand.Reader, message, &ed25519.Options{AddedRandomness: true})
-	if err != nil {
-		panic(err) // The options are valid, and rand.Reader is documented never to fail.
-	}
-	return Ed25519Signature(signature)
+	noise := GenerateSeed()
+	return k.signWithNoise(noise[:], message)
+}
+
+// signWithNoise hashes noise before the secret prefix, so that even a known noise never repeats the nonce of another message.
+func (k *Ed25519PrivateKey) signWithNoise(noise, message []byte) (signature Ed25519Signature) {
+	nonce := hashToScalar(noise, k.noncePrefix[:], message)
+	commitment := multiplyBasepoint(&nonce)
+	response := hashToScalar(commitment[:], k.publicKey[:], message)
+	copy(signature[:], commitment[:])
+	_ = response.Add(response.Mul(&response, &k.scalar), &nonce).ToBytes(signature[len(commitment):]) // It fails only for another length.
+	return signature
+}
+
+func hashToScalar(first, second, message []byte) (result scalar.Scalar) {
+	digest := sha512.Sum512(append(append(append(make([]byte, 0, 256), first...), second...), message...))
+	_, _ = result.SetBytesModOrderWide(digest[:]) // It fails only for another length.
+	return result
 }
 
 // String keeps the secret out of logs.
