@@ -15,6 +15,8 @@ const (
 	MinBufferUnit = 16 << 20
 	// bufferUnitPerCore holds a second of what one core sustains beside the API and the indexes.
 	bufferUnitPerCore = 8 << 20
+	// minInitialWork is about what half a core checks in a second, and initialWorkPerCore is added for each core beyond two.
+	minInitialWork, initialWorkPerCore = 400_000, 200_000
 )
 
 // Machine sizes a node's jobs and buffers. The zero value is the smallest one, and no consensus rule depends on it.
@@ -28,4 +30,9 @@ func (m Machine) GetJobCount() int { return max(m.CoreCount-1, 2) }
 // maxBlockBytes does not let peers fill the memory of a small machine.
 func (m Machine) GetBufferUnit(maxBlockBytes uint64) int {
 	return max(min(int(maxBlockBytes), m.CoreCount*bufferUnitPerCore), MinBufferUnit)
+}
+
+// GetInitialWork returns the block work that a node assumes it can check, until it has measured that.
+func (m Machine) GetInitialWork() uint64 {
+	return uint64(minInitialWork + initialWorkPerCore*max(m.CoreCount-2, 0))
 }

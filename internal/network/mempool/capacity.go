@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -17,7 +18,7 @@ const (
 	targetUtilization = 0.9
 	// Each commit multiplies the weight of earlier measurements by sampleDecay.
 	sampleDecay = 0.75
-	// Without measurements a node assumes that it can check a full block. That counts as priorWeight blocks.
+	// Without measurements a node assumes limits.Machine.GetInitialWork. That counts as priorWeight blocks.
 	priorWeight = 1.0 / 64
 )
 
@@ -65,16 +66,16 @@ func (c *capacityMeter) isSaturated(parameters *types.Parameters) bool {
 }
 
 // getBudget returns the cost that this node can check in a block interval.
-func (c *capacityMeter) getBudget(parameters *types.Parameters) types.Work {
+func (c *capacityMeter) getBudget(parameters *types.Parameters, machine limits.Machine) types.Work {
 	blockCount := c.secondsSum / (targetUtilization * parameters.GetBlockInterval().Seconds())
-	budget := (c.costSum + priorWeight*float64(parameters.MaxBlockWork)) / (blockCount + priorWeight)
+	budget := (c.costSum + priorWeight*float64(min(uint64(parameters.MaxBlockWork), machine.GetInitialWork()))) / (blockCount + priorWeight)
 	return min(max(types.Work(budget), minBudget), parameters.MaxBlockWork)
 }
 
 // getBudget returns the cost of a full block of this round. After the filtered rounds the links may be too slow for the
 // blocks, so it halves with each round until one decides.
 func (m *Mempool) getBudget() types.Work {
-	budget := m.meter.getBudget(&m.view.Parameters)
+	budget := m.meter.getBudget(&m.view.Parameters, m.config.Machine)
 	if m.round >= schedule.FirstUnfilteredRound {
 		return max(budget>>m.round, minLateBudget)
 	}

@@ -118,7 +118,7 @@ func TestBudgetFollowsTheMeasuredCheckTime(t *testing.T) {
 	for _, step := range []struct {
 		cost, expected types.Work
 		checkTime      time.Duration
-	}{{0, types.DefaultMaxBlockWork, 0}, {60_000, 27_000, 2 * time.Second}, {27_000, 243_000, 100 * time.Millisecond}, {0, minBudget, time.Second}} {
+	}{{0, 400_000, 0}, {60_000, 27_000, 2 * time.Second}, {27_000, 243_000, 100 * time.Millisecond}, {0, minBudget, time.Second}} {
 		for range 20 {
 			node.meter.addActivity(now, 1)
 			now += step.checkTime
