@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
 
+      - alert: ZuvaroDiskFilling
+        expr: zuvaro_disk_days_left < 14
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} is full in {{ $value | humanize }} days at the recent rate."
+
       - alert: ZuvaroClockOffset
         expr: abs(zuvaro_clock_offset_seconds) > 1
         for: 5m

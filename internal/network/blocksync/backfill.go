@@ -1,14 +1,11 @@
 package blocksync
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
+	"maps"
+	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -16,31 +13,58 @@ import (
 const (
 	// backfillRetryInterval is the period of checks for missing heights, which make no disk access.
 	backfillRetryInterval = time.Second
+	// backfillRetryStep is what each consecutive failure adds to the delay of the next attempt.
+	backfillRetryStep = 50 * time.Millisecond
 	// maxBackfillFailures consecutive failures move on to the next gap, so that history which no peer
 	// holds does not block the repair of other heights.
 	maxBackfillFailures = 8
-	// A source is kept for backfillTimeSlice, and not for a number of blocks, of which a slow one would make a long time.
-	backfillTimeSlice = 250 * time.Millisecond
-	// backfillCandidateCount random peers are almost never all faulty.
-	backfillCandidateCount = 8
+	// maxBackfillBytes bounds the window by the size of the last block.
+	maxBackfillBytes = 48 << 20
+	// After pruneTimeout without a pruned height, the archive has an outage or lacks heights, so backfill fetches them too.
+	pruneTimeout = 20 * time.Second
 )
 
-// backfill downloads missing and damaged heights. Each gap is filled downwards, one
-// block at a time, so that every block is checked against the context that this node holds above it.
+// backfill downloads missing and damaged heights. It fills each gap downwards. The blocks of a window are downloaded and verified
+// in parallel, and stored in order, so that each is checked against the context that this node holds above it.
 type backfill struct {
 	*services
+	fetcher *backgroundFetcher
+
+	slots            map[types.Height]*backfillSlot
+	window           downloadWindow
+	recentBlockBytes int64
+	// maxBlockBytes raises the usual limit of a download, because max_block_bytes may have been higher.
+	maxBlockBytes int64
 	// gapOffset counts the gaps that were given up; it selects among the gaps, from the highest.
 	gapOffset    int
 	failureCount int
-	// lastSource served the previous block, and so probably holds the next.
-	lastSource   *peer
-	timeSliceEnd time.Duration
+	// pruneTime is when prunedHeight last rose, or had reached the prunable height.
+	prunedHeight types.Height
+	pruneTime    time.Duration
+	// isPaused is set during a delay and during storeSlots.
+	isPaused      bool
+	unsyncedBytes int64
 	// isReadingArchive is set while backfillFromArchive runs.
 	isReadingArchive bool
 }
 
-func (b *backfill) scheduleBackfill(delay time.Duration) {
-	b.config.Loop.PostAfter(delay, b.runBackfill)
+// backfillSlot is one height of the window. It has either err or committed once isFinished is set.
+type backfillSlot struct {
+	request    *backgroundRequest
+	isFinished bool
+	download   *download
+	committed  *store.Committed
+	err        error
+}
+
+func (b *backfill) pauseBackfill(delay time.Duration) {
+	b.isPaused = true
+	b.config.Loop.PostAfter(delay, b.resumeBackfill)
+}
+
+func (b *backfill) resumeBackfill() {
+	b.isPaused = false
+	b.advanceBackfill()
 }
 
 // isBackfillSuspended puts catch-up first only while that has more than a window of blocks to fetch. A distant node is always a few heights behind.
@@ -48,160 +72,160 @@ func (b *backfill) isBackfillSuspended() bool {
 	return b.local.getTarget() > b.local.getTip()+maxCatchUpWindow || b.local.lacksOwnEpochProofs()
 }
 
-func (b *backfill) runBackfill() {
-	gaps := b.config.Store.GetMissingHeights()
-	if len(gaps) == 0 || b.isBackfillSuspended() {
-		b.scheduleBackfill(backfillRetryInterval)
+// listGaps returns the missing heights, but not the prunable ones while their verification in the archive advances.
+func (b *backfill) listGaps() store.RangeSet {
+	gaps, now := b.config.Store.GetMissingHeights(), b.config.Loop.GetMonotonicTime()
+	if b.config.GetPrunableHeight == nil {
+		return gaps
+	}
+	prunedHeight, prunableHeight := b.config.Store.GetPrunedHeight(), b.config.GetPrunableHeight()
+	if prunedHeight != b.prunedHeight || prunedHeight >= prunableHeight {
+		b.prunedHeight, b.pruneTime = prunedHeight, now
+	}
+	if now < b.pruneTime+pruneTimeout {
+		gaps.RemoveRange(store.Range{First: 0, Last: prunableHeight})
+	}
+	return gaps
+}
+
+// selectWindow returns the highest heights of the current gap, or the zero Range, and cancels the slots of all others.
+func (b *backfill) selectWindow() (window store.Range) {
+	var kept store.Range
+	if gaps := b.listGaps(); len(gaps) > 0 && !b.isBackfillSuspended() {
+		gap := gaps[len(gaps)-1-b.gapOffset%len(gaps)]
+		getHighest := func(extraCount int64) store.Range {
+			return store.Range{First: gap.Last - min(gap.Last-gap.First, types.Height(extraCount)), Last: gap.Last}
+		}
+		window, kept = getHighest(min(b.window.getSize()-1, 1+maxBackfillBytes/(1+b.recentBlockBytes))), getHighest(maxDownloadWindow)
+	}
+	for _, height := range slices.Sorted(maps.Keys(b.slots)) {
+		if !kept.Contains(height) {
+			b.fetcher.cancelRequest(b.slots[height].request)
+			delete(b.slots, height)
+		}
+	}
+	return window
+}
+
+func (b *backfill) advanceBackfill() {
+	if b.isPaused {
 		return
 	}
-	height := gaps[len(gaps)-1-b.gapOffset%len(gaps)].Last
+	window := b.selectWindow()
+	if window.Last == 0 {
+		b.pauseBackfill(backfillRetryInterval)
+		return
+	}
+	if b.slots[window.Last] == nil && !b.prepareDownload(window.Last) {
+		return
+	}
+	for height := window.Last; height >= window.First; height-- {
+		if b.slots[height] == nil {
+			b.slots[height] = b.fetchSlot(height)
+		}
+	}
+	// A failure is handled only in its turn, so that heights which no peer holds do not delay those above them.
+	if highest := b.slots[window.Last]; highest.err != nil {
+		b.handleFailedSlot(window.Last, highest)
+	} else if highest.isFinished {
+		b.startStoring(window.Last)
+	}
+}
+
+// prepareDownload reports whether height, the highest of its gap, must be downloaded now. Otherwise it pauses.
+func (b *backfill) prepareDownload(height types.Height) bool {
 	// After a transient read error the height is intact, and the peers may have had the same error.
 	if byteCount, err := b.config.Store.CheckHeight(height); err == nil && !b.config.Store.GetMissingHeights().Contains(height) {
-		b.scheduleBackfill(ratelimit.GetCost(byteCount, b.config.BackfillBytesPerSecond))
-		return
+		b.pauseBackfill(b.fetcher.getCost(byteCount))
+		return false
 	}
-	source := b.selectBackfillSource()
+	_, isKnown := b.findNextContext(height)
+	return isKnown
+}
+
+// findNextContext returns the context against which height is checked, or pauses.
+func (b *backfill) findNextContext(height types.Height) (types.Context, bool) {
 	nextContext, isKnown := b.local.findContext(height + 1)
 	if !isKnown && b.config.Store.GetMissingHeights().Contains(height+1) {
-		b.scheduleBackfill(0) // That read has extended the gap, and the damage may go on, as in a truncated segment.
-		return
-	}
-	if source == nil || !isKnown {
-		b.backfillFromArchive(height)
+		b.pauseBackfill(0) // That read has extended the gap, and the damage may go on, as in a truncated segment.
+	} else if !isKnown {
 		b.gapOffset++
-		b.scheduleBackfill(backfillRetryInterval)
+		b.pauseBackfill(backfillRetryInterval)
+	}
+	return nextContext, isKnown
+}
+
+func (b *backfill) fetchSlot(height types.Height) *backfillSlot {
+	slot := new(backfillSlot)
+	var committed *store.Committed
+	slot.request = &backgroundRequest{
+		key:      objectKey{kind: blockObject, index: uint64(height)},
+		maxBytes: max(getMaxBlockObjectBytes(b.config.GetView().Parameters.MaxBlockBytes), b.maxBlockBytes),
+		verify: func(chunks [][]byte) (err error) {
+			if committed, err = b.local.verifyOldBlock(chunks, height); err != nil {
+				return err
+			}
+			return checkResultsRoot(committed)
+		},
+		done: func(finished *download, err error) {
+			slot.isFinished, slot.download, slot.committed, slot.err = true, finished, committed, err
+			if b.window.adjustSize(err == nil && finished.isPrompt(), err); err == nil {
+				// The limit follows the verified blocks, so a false size raises it only until the next of them.
+				b.recentBlockBytes, b.maxBlockBytes = finished.objectBytes, min(2*finished.objectBytes, largestBlockObjectBytes)
+			}
+			b.advanceBackfill()
+		},
+	}
+	b.fetcher.startRequest(slot.request)
+	return slot
+}
+
+// handleFailedSlot schedules the next attempt at height, the highest of its gap.
+func (b *backfill) handleFailedSlot(height types.Height, slot *backfillSlot) {
+	delete(b.slots, height)
+	if errors.Is(slot.err, errTooLarge) && slot.request.maxBytes < largestBlockObjectBytes {
+		b.maxBlockBytes = min(2*slot.request.maxBytes, largestBlockObjectBytes)
+		b.pauseBackfill(0)
 		return
 	}
-	maxBytes := getMaxBlockObjectBytes(b.config.GetView().Parameters.MaxBlockBytes)
+	b.backfillFromArchive(height)
+	if b.failureCount++; errors.Is(slot.err, errNoSource) {
+		b.gapOffset++
+		b.pauseBackfill(backfillRetryInterval)
+		return
+	}
 	if b.failureCount >= maxBackfillFailures {
-		// The limit may have been higher at that height, or the results are large.
-		maxBytes = largestBlockObjectBytes
-	}
-	var active *download
-	var commit types.SignedStatement
-	var storeErr error
-	active = b.downloads.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, maxBytes, func(chunks [][]byte) error {
-		committed, err := b.verifyHistory(chunks, &nextContext)
-		if err == nil {
-			commit, storeErr = committed.Header.GetCommit(committed.Certificate), b.storeHistory(committed)
-		}
-		return err
-	}, func(isValid bool) {
-		if storeErr != nil {
-			b.reportStoreError(source.id, commit, storeErr)
-		}
-		if !isValid {
-			b.backfillFromArchive(height)
-		}
-		b.finishBackfill(active, isValid && storeErr == nil)
-	})
-}
-
-// reportStoreError reports that storeHistory has failed for the block of commit.
-func (b *backfill) reportStoreError(sourceID transport.PeerID, commit types.SignedStatement, err error) {
-	b.config.Logger.Error("cannot store backfilled block", "height", commit.Height, "error", err)
-	if errors.Is(err, store.ErrConflict) && b.config.OnForeignCommit != nil {
-		b.config.OnForeignCommit(sourceID, commit)
-	}
-}
-
-// selectBackfillSource returns the last source during its time slice, and then the candidate whose
-// backfillPenaltyEnd has passed or is the earliest, or nil. Each failure takes one candidate away, because only a slow one may hold the height.
-func (b *backfill) selectBackfillSource() *peer {
-	now := b.config.Loop.GetMonotonicTime()
-	if b.lastSource != nil && now < b.timeSliceEnd {
-		return b.lastSource
-	}
-	b.timeSliceEnd = now + backfillTimeSlice
-	selected := b.peers.selectPeer((*peer).canDownload)
-	for count := 1 + b.failureCount; count < backfillCandidateCount && selected != nil && selected.backfillPenaltyEnd > now; count++ {
-		if candidate := b.peers.selectPeer((*peer).canDownload); candidate != nil && candidate.backfillPenaltyEnd < selected.backfillPenaltyEnd {
-			selected = candidate
-		}
-	}
-	return selected
-}
-
-// storeHistory keeps the stored heights one chain with rising times, on which the signer relies. It refuses a block whose time
-// does not rise or whose participation data is false, which only a faulty quorum certifies, and to close a gap whose two ends are on different branches.
-func (b *backfill) storeHistory(committed *store.Committed) error {
-	if header := &committed.Header; header.Payload.Time <= header.Context.ParentTime || header.Payload.Time != committed.NextContext.ParentTime {
-		return fmt.Errorf("time %d of block %d %w of its parent or its child", header.Payload.Time, committed.GetHeight(), store.ErrConflict)
-	}
-	if parent, err := b.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil {
-		if parent.NextContext != committed.Header.Context {
-			return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
-		}
-		if err := b.checkParticipation(parent, committed.Block.Participation); err != nil {
-			return err
-		}
-	}
-	// For a height without a confirm record, this is the participation data of the child.
-	participation, err := b.config.Store.ReadConfirm(committed.GetHeight())
-	if err != nil {
-		return err
-	}
-	if verified := committed.Confirm; verified == nil || participation == nil || !bytes.Equal(verified.AppendTo(nil), participation.AppendTo(nil)) {
-		if err := b.checkParticipation(&committed.Commit, participation); err != nil {
-			return err
-		}
-	}
-	return b.config.Store.Backfill(committed)
-}
-
-// checkParticipation verifies the participation data, if any, of the child of commit. The store returns that as the confirm
-// certificate of commit. It signs the context of commit, so it can be checked only when the second of the two is stored.
-func (b *backfill) checkParticipation(commit *store.Commit, participation *types.Aggregate) error {
-	if participation == nil {
-		return nil
-	}
-	validators, err := b.config.LightClient.GetContextValidators(&commit.Header.Context)
-	if err != nil {
-		return err
-	}
-	confirm := types.SignedStatement{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Aggregate: *participation}
-	if err := b.local.verifyCertificate(confirm, validators); err != nil {
-		return fmt.Errorf("participation data of block %d %w of its parent: %w", commit.GetHeight()+1, store.ErrConflict, err)
-	}
-	return nil
-}
-
-func (b *backfill) finishBackfill(finished *download, isStored bool) {
-	now := b.config.Loop.GetMonotonicTime()
-	if overrun := now - finished.startTime - backfillTimeSlice; overrun > 0 {
-		// With this factor, the overruns of one of n peers take at most 1/n of the time.
-		finished.source.backfillPenaltyEnd = max(finished.source.backfillPenaltyEnd, now+overrun*time.Duration(len(b.peers.list)))
-	}
-	if isStored {
-		b.lastSource, b.failureCount = finished.source, 0
-		b.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, b.config.BackfillBytesPerSecond))
-		return
-	}
-	b.lastSource = nil
-	if b.failureCount++; b.failureCount >= maxBackfillFailures {
 		b.gapOffset++
 	}
-	b.scheduleBackfill(min(backfillRetryInterval, time.Duration(b.failureCount)*50*time.Millisecond))
+	b.pauseBackfill(min(backfillRetryInterval, time.Duration(b.failureCount-1)*backfillRetryStep))
 }
 
-// verifyHistory checks that a blockObject holds the block and the results that led to nextContext.
-func (b *backfill) verifyHistory(chunks [][]byte, nextContext *types.Context) (*store.Committed, error) {
-	proven, err := b.local.verifyBlockObject(chunks, nextContext.Height-1)
-	if err != nil {
-		return nil, err
+// startStoring stores the verified blocks from lastHeight downwards.
+func (b *backfill) startStoring(lastHeight types.Height) {
+	nextContext, isKnown := b.findNextContext(lastHeight)
+	if !isKnown {
+		return
 	}
-	if proven.commit.NextContext != *nextContext {
-		return nil, fmt.Errorf("block %d is not the parent of this node's block", proven.getHeight())
+	var ready []*backfillSlot
+	for height := lastHeight; b.slots[height] != nil && b.slots[height].isFinished && b.slots[height].err == nil; height-- {
+		ready = append(ready, b.slots[height])
 	}
-	if err := proven.checkValidatorSet(&proven.commit.Header.Context); err != nil {
-		return nil, err
-	}
-	results, err := ledger.DecodeResults(proven.block, proven.commit.Results)
-	if err != nil {
-		return nil, err
-	}
-	if results.GetRoot() != nextContext.ResultsRoot {
-		return nil, fmt.Errorf("results of block %d do not have the certified root", proven.getHeight())
-	}
-	return &store.Committed{Commit: proven.commit, Block: proven.block, Confirm: proven.confirm}, nil
+	var storedCount int
+	var err error
+	b.isPaused = true
+	b.config.Loop.RunInBackground(func() { storedCount, err = b.storeSlots(ready, nextContext) }, func() {
+		for _, slot := range ready[:storedCount] {
+			delete(b.slots, slot.committed.GetHeight())
+			b.failureCount = 0
+		}
+		if err != nil {
+			failed := ready[storedCount]
+			if failed.err = err; errors.Is(err, errNotParent) {
+				b.downloads.reportFailure(failed.download.source, failed.request.key, err)
+			} else {
+				b.reportStoreError(failed.download.source.id, failed.committed.Header.GetCommit(failed.committed.Certificate), err)
+			}
+		}
+		b.resumeBackfill()
+	})
 }

@@ -41,6 +41,11 @@ type barrierQuery struct {
 	cancelTimer func()
 }
 
+func (b *readBarrier) addWaiter(waiter *barrierWaiter) {
+	b.waiters = append(b.waiters, waiter)
+	b.advanceBarrier()
+}
+
 func (b *readBarrier) removeWaiter(waiter *barrierWaiter) {
 	if waiter.done == nil {
 		return

@@ -48,6 +48,8 @@ type download struct {
 	done     func(chunks [][]byte, err error)
 	// allowance is that of the source for this kind of object.
 	allowance *timeoutAllowance
+	// sourceCount is the counter of the source that includes this download.
+	sourceCount *int
 
 	// objectBytes is 0 until the first chunk has arrived. chunks has an entry for each chunk requested.
 	objectBytes   int64
@@ -57,23 +59,37 @@ type download struct {
 	roundTrip     time.Duration
 	deadline      time.Duration
 	cancelTimer   func()
+	// duration is set when a background download has succeeded.
+	duration time.Duration
 }
 
 // startDownload fetches an object of at most maxBytes. Unless the download is stopped, done is called
 // later, on the loop, with the chunks or an error. The caller records the outcome against the source.
 func (d *downloader) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
-	d.lastID++
-	started := &download{id: d.lastID, source: source, key: key, maxBytes: maxBytes, done: done, allowance: &source.timeoutAllowance}
+	started := &download{source: source, key: key, maxBytes: maxBytes, done: done, allowance: &source.timeoutAllowance, sourceCount: &source.downloadCount}
 	if key.kind == snapshotObject {
 		started.allowance = &source.snapshotAllowance
 	}
+	return d.requestFirstChunk(started)
+}
+
+// startBackgroundDownload is startDownload for an object that the source serves with its spare capacity.
+func (d *downloader) startBackgroundDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
+	return d.requestFirstChunk(&download{
+		id: backgroundIDBit, source: source, key: key, maxBytes: maxBytes, done: done, allowance: &source.backgroundAllowance, sourceCount: &source.backgroundCount,
+	})
+}
+
+func (d *downloader) requestFirstChunk(started *download) *download {
+	d.lastID++
+	started.id |= d.lastID &^ backgroundIDBit
 	started.startTime = d.config.Loop.GetMonotonicTime()
 	started.allowance.applyDecay(started.startTime)
-	roundTrip, _ := d.config.Network.GetRoundTrip(source.id)
+	roundTrip, _ := d.config.Network.GetRoundTrip(started.source.id)
 	started.roundTrip = max(min(roundTrip, maxSourceRoundTrip), transport.GetQuorumDelay(d.config.Network))
 	started.deadline = started.startTime + started.scaleTimeout(responseTimeout) + started.getSlowStartTime()
 	d.active[started.id] = started
-	source.downloadCount++
+	*started.sourceCount++
 	d.requestNextChunk(started)
 	// A timer even for a deadline that a pause has already passed, so that done never runs before this returns.
 	started.cancelTimer = d.config.Loop.PostAfter(started.deadline-started.startTime, func() { d.checkDeadline(started) })
@@ -86,6 +102,9 @@ func (d *download) getSlowStartTime() time.Duration {
 }
 
 func (d *download) scaleTimeout(timeout time.Duration) time.Duration {
+	if d.id&backgroundIDBit != 0 {
+		timeout <<= backgroundTimeoutDoublings
+	}
 	return timeout << d.allowance.timeoutCount
 }
 
@@ -113,7 +132,7 @@ func (d *downloader) checkDeadline(active *download) {
 func (d *downloader) stopDownload(active *download) {
 	if d.isActive(active) {
 		delete(d.active, active.id)
-		active.source.downloadCount--
+		*active.sourceCount--
 		active.cancelTimer()
 	}
 }
@@ -168,33 +187,11 @@ func (d *download) checkChunk(chunk *chunkResponse) error {
 		return errUnavailable
 	case chunk.objectBytes > d.maxBytes:
 		// The block may be valid under parameters that this node has not reached.
-		return fmt.Errorf("%w: it has %d bytes, the limit is %d", errUnavailable, chunk.objectBytes, d.maxBytes)
+		return fmt.Errorf("%w: it has %d bytes, the limit is %d", errTooLarge, chunk.objectBytes, d.maxBytes)
 	case int64(len(chunk.data)) != expectedBytes:
 		return fmt.Errorf("chunk %d has %d bytes, expected %d", chunk.chunkIndex, len(chunk.data), expectedBytes)
 	}
 	return nil
-}
-
-// fetchVerified downloads an object and runs verifyObject on it off the loop. It records a failure of
-// either against the source, and then calls done on the loop with whether both succeeded.
-func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
-	return d.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
-		finish := func() {
-			if err != nil {
-				d.peers.recordFailure(source, fmt.Errorf("object of kind %d, index %d: %w", key.kind, key.index, err))
-			}
-			// The source's tip can have verified under this node's set although its branch has another, if their common members signed it.
-			if errors.Is(err, errInvalidCertificate) {
-				d.onInvalidCertificate(source)
-			}
-			done(err == nil)
-		}
-		if err != nil {
-			finish()
-			return
-		}
-		d.config.Loop.RunInBackground(func() { err = verifyObject(chunks) }, finish)
-	})
 }
 
 // abandonDownload stops an overdue download, which may be nil or finished, and counts that against its source.
@@ -229,4 +226,31 @@ type expiredDownload struct {
 // isActive reports whether started has neither finished nor been stopped.
 func (d *downloader) isActive(started *download) bool {
 	return started != nil && d.active[started.id] == started
+}
+
+// fetchVerified downloads an object and runs verifyObject on it off the loop. It records a failure of
+// either against the source, and then calls done on the loop with whether both succeeded.
+func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
+	return d.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
+		finish := func() {
+			if err != nil {
+				d.reportFailure(source, key, err)
+			}
+			done(err == nil)
+		}
+		if err != nil {
+			finish()
+			return
+		}
+		d.config.Loop.RunInBackground(func() { err = verifyObject(chunks) }, finish)
+	})
+}
+
+// reportFailure records that source has not supplied a valid object for key.
+func (d *downloader) reportFailure(source *peer, key objectKey, err error) {
+	d.peers.recordFailure(source, fmt.Errorf("object of kind %d, index %d: %w", key.kind, key.index, err))
+	// The source's tip can have verified under this node's set although its branch has another, if their common members signed it.
+	if errors.Is(err, errInvalidCertificate) {
+		d.onInvalidCertificate(source)
+	}
 }

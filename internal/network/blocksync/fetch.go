@@ -2,10 +2,8 @@ package blocksync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -31,25 +29,23 @@ func (s *Syncer) FetchBlock(ctx context.Context, height types.Height) (*store.Co
 }
 
 func (b *backfill) startFetch(height types.Height, done func(*store.Committed, error)) {
-	source := b.peers.selectPeer((*peer).canDownload)
-	if source == nil || b.local.lacksOwnEpochProofs() {
-		b.config.Loop.PostAfter(minBackoff, func() { done(nil, errors.New("no peer is available")) })
-		return
-	}
-	var active *download
-	var proven *provenBlock
-	active = b.downloads.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, largestBlockObjectBytes, func(chunks [][]byte) (err error) {
-		if proven, err = b.local.verifyBlockObject(chunks, height); err != nil {
-			return err
-		}
-		return proven.checkValidatorSet(&proven.commit.Header.Context)
-	}, func(isValid bool) {
-		if !isValid {
-			done(nil, fmt.Errorf("peer %s did not supply height %d", source.id, height))
+	var fetched *store.Committed
+	finish := func(_ *download, err error) {
+		if err == nil {
+			done(fetched, nil)
 			return
 		}
-		b.config.Loop.PostAfter(ratelimit.GetCost(active.objectBytes, b.config.BackfillBytesPerSecond), func() {
-			done(&store.Committed{Commit: proven.commit, Block: proven.block, Confirm: proven.confirm}, nil)
-		})
+		b.config.Loop.PostAfter(minBackoff, func() { done(nil, fmt.Errorf("fetch height %d from a peer: %w", height, err)) })
+	}
+	if b.local.lacksOwnEpochProofs() {
+		finish(nil, errNoSource)
+		return
+	}
+	b.fetcher.startRequest(&backgroundRequest{
+		key: objectKey{kind: blockObject, index: uint64(height)}, maxBytes: largestBlockObjectBytes, done: finish,
+		verify: func(chunks [][]byte) (err error) {
+			fetched, err = b.local.verifyOldBlock(chunks, height)
+			return err
+		},
 	})
 }

@@ -23,6 +23,8 @@ const (
 // from peers or the archive.
 type historySync struct {
 	*services
+	fetcher *backgroundFetcher
+
 	tree     *historytree.Tree
 	isActive bool
 	// isWaiting is set from a step without progress until the next timer.
@@ -89,18 +91,6 @@ func (h *historySync) appendOwnHashes(source interface {
 
 // fetchBlockHashes extends the tree from a peer, checked against a later context of this node, or else from the archive.
 func (h *historySync) fetchBlockHashes(root historytree.Root) {
-	readArchive := func() {
-		var hasProgress bool
-		var err error
-		h.config.Loop.RunInBackground(func() {
-			_, hasProgress, err = h.appendOwnHashes(h.config.Store.GetFullHistory(), maxArchivedHashes)
-		}, func() { h.finishHistoryStep(hasProgress, err) })
-	}
-	source := h.peers.selectPeer(func(candidate *peer) bool { return candidate.downloadCount == 0 })
-	if source == nil {
-		readArchive()
-		return
-	}
 	// Peers are more likely to have reached the first context after the gap than the latest.
 	later, stored := historytree.GetRoot(&h.config.GetView().Context), h.config.Store.GetRanges()
 	if index := slices.IndexFunc(stored, func(heights store.Range) bool { return heights.First > root.Height+1 }); index >= 0 {
@@ -108,20 +98,39 @@ func (h *historySync) fetchBlockHashes(root historytree.Root) {
 			later = historytree.GetRoot(&context)
 		}
 	}
-	h.fetchHistoryProof(source, root, later, func(hashes []types.Hash, err error) {
-		if err != nil {
-			readArchive()
-			return
-		}
-		h.config.Loop.RunInBackground(func() { err = h.tree.Append(root, hashes) }, func() { h.finishHistoryStep(true, err) })
+	var hashes []types.Hash
+	var proofErr error
+	h.fetcher.startRequest(&backgroundRequest{
+		key: getHistoryProofKey(root, later), maxBytes: int64(historytree.MaxProofBytes), isUrgent: true,
+		verify: func(chunks [][]byte) error {
+			hashes, proofErr = historytree.VerifyProof(slices.Concat(chunks...), root, later)
+			return nil // A source on another branch still serves the blocks that show the fork.
+		},
+		done: func(finished *download, fetchErr error) {
+			if proofErr != nil {
+				h.fetcher.penalizeSource(finished)
+			}
+			hasProgress := true
+			var err error
+			h.config.Loop.RunInBackground(func() {
+				if fetchErr == nil && proofErr == nil {
+					err = h.tree.Append(root, hashes)
+				} else {
+					_, hasProgress, err = h.appendOwnHashes(h.config.Store.GetFullHistory(), maxArchivedHashes)
+				}
+			}, func() { h.finishHistoryStep(hasProgress, err) })
+		},
 	})
+}
+
+func getHistoryProofKey(earlier, later historytree.Root) objectKey {
+	return objectKey{kind: historyProofObject, index: uint64(earlier.Height), lastHeight: later.Height}
 }
 
 // fetchHistoryProof calls done with the first block hashes after earlier, if source proves that later extends it. A failure
 // does not count against source, because one of an earlier release never answers, and still serves blocks.
 func (h *historySync) fetchHistoryProof(source *peer, earlier, later historytree.Root, done func([]types.Hash, error)) {
-	key := objectKey{kind: historyProofObject, index: uint64(earlier.Height), lastHeight: later.Height}
-	h.downloads.startDownload(source, key, int64(historytree.MaxProofBytes), func(chunks [][]byte, err error) {
+	h.downloads.startDownload(source, getHistoryProofKey(earlier, later), int64(historytree.MaxProofBytes), func(chunks [][]byte, err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -13,6 +14,8 @@ const (
 	// chunkBytes is the size of every chunk of an object but the last. A chunk occupies a 1 Gbit/s
 	// link for 2 ms, which bounds how long it can delay a vote.
 	chunkBytes = 256 << 10
+	// backgroundIDBit is set in the id of a download that needs only the spare capacity of its source.
+	backgroundIDBit = 1 << 31
 )
 
 type messageType uint8
@@ -58,6 +61,10 @@ const (
 	epochProofsObject
 	// historyProofObject proves that the blocks up to lastHeight extend those up to its index.
 	historyProofObject
+	// inventoryObject lists the reference logs that the source holds.
+	inventoryObject
+	// shardObject is the bytes of a reference log from the offset that is its index up to end.
+	shardObject
 )
 
 type objectKey struct {
@@ -65,6 +72,9 @@ type objectKey struct {
 	index uint64
 	// lastHeight is encoded only for a historyProofObject.
 	lastHeight types.Height
+	// log and end are encoded only for a shardObject.
+	log referencelog.ID
+	end int64
 }
 
 // chunkRequest asks for one chunk of an object.
@@ -73,6 +83,8 @@ type chunkRequest struct {
 	key        objectKey
 	chunkIndex uint32
 }
+
+func (m *chunkRequest) isBackground() bool { return m.downloadID&backgroundIDBit != 0 }
 
 // chunkResponse answers a chunkRequest. An objectBytes of 0 means that the object is unavailable.
 type chunkResponse struct {
@@ -108,6 +120,8 @@ func (m *chunkRequest) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(chunkRequestType)), m.downloadID)
 	if buffer = binary.BigEndian.AppendUint64(append(buffer, byte(m.key.kind)), m.key.index); m.key.kind == historyProofObject {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.key.lastHeight))
+	} else if m.key.kind == shardObject {
+		buffer = binary.BigEndian.AppendUint64(m.key.log.AppendTo(buffer), uint64(m.key.end))
 	}
 	return binary.BigEndian.AppendUint32(buffer, m.chunkIndex)
 }
@@ -164,8 +178,12 @@ func readMessage(reader *codec.Reader) message {
 }
 
 func readObjectKey(reader *codec.Reader) objectKey {
-	key := objectKey{kind: objectKind(reader.ReadUint8()), index: uint64(types.ReadHeight(reader))}
-	if key.kind == historyProofObject {
+	key := objectKey{kind: objectKind(reader.ReadUint8())}
+	if key.kind == shardObject {
+		key.index, key.log, key.end = uint64(readByteCount(reader)), referencelog.ReadID(reader), readByteCount(reader)
+		return key
+	}
+	if key.index = uint64(types.ReadHeight(reader)); key.kind == historyProofObject {
 		key.lastHeight = types.ReadHeight(reader)
 	}
 	return key

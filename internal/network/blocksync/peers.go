@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,6 +35,7 @@ const (
 var (
 	errTimeout     = errors.New("peer sent too slowly")
 	errUnavailable = errors.New("peer does not have the object")
+	errTooLarge    = fmt.Errorf("%w within the size limit", errUnavailable)
 )
 
 // peer is what is known about one remote node, as a source and as a client.
@@ -55,17 +57,21 @@ type peer struct {
 	// proofRetryTime ends the time in which its snapshot is not chosen, because it did not prove that it extends the tip.
 	proofRetryTime time.Duration
 	suspicion      forkSuspicion
+	inventory      inventory
 
 	downloadCount int
 	failureCount  int
 	backoffEnd    time.Duration
-	// Until backfillPenaltyEnd, backfill avoids the peer, because a download has exceeded backfillTimeSlice.
-	backfillPenaltyEnd time.Duration
 	timeoutAllowance
 	// Snapshots have their own allowance, because a prompt block does not show that the link sustains their rate.
 	snapshotAllowance timeoutAllowance
+	// Until backgroundPenaltyEnd, background requests prefer other sources.
+	backgroundPenaltyEnd time.Duration
+	backgroundCount      int
+	backgroundAllowance  timeoutAllowance
 
 	requestQueue
+	backgroundQueue requestQueue
 	// Requests for pruned heights have their own queue, so that a silent archive delays no others.
 	archiveQueue  requestQueue
 	byteBudget    ratelimit.Bucket

@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	// maxQueuedRequests holds all the chunk requests that an honest client has in flight, for its
-	// blocks, a snapshot and backfill. Further ones are dropped.
-	maxQueuedRequests = (maxPeerDownloads + 2) * maxChunksInFlight
+	// maxQueuedRequests holds all the chunk requests that an honest client has in flight, in one
+	// queue. Further ones are dropped.
+	maxQueuedRequests = (maxPeerBackgroundDownloads + 1) * maxChunksInFlight
 	// serveBurst is how far ahead of its rate a budget may be spent.
 	serveBurst = 100 * time.Millisecond
 	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
 	minRequestBytes = 64 << 10
 	// The object cache holds encoded blocks between the requests for their chunks.
-	maxCachedObjects = 8
+	maxCachedObjects = 16
 	maxCachedBytes   = 32 << 20
 )
 
@@ -30,8 +30,12 @@ type server struct {
 	history     *historySync
 	leases      snapshotLeases
 	subscribers subscriberList
-	totalBudget ratelimit.Bucket
-	cache       objectCache
+	// referenceLogs may be nil.
+	referenceLogs ReferenceLogs
+	totalBudget   ratelimit.Bucket
+	// backgroundBudget is also spent by other requests, so that background ones get only the remainder.
+	backgroundBudget ratelimit.Bucket
+	cache            objectCache
 	// status is the response for the current tip.
 	status *statusResponse
 }
@@ -55,7 +59,9 @@ func (s *server) getStatus() *statusResponse {
 	heights, _ := s.config.Store.ListSnapshots() // Without a list, no snapshot is offered.
 	// Only a snapshot below the tip is offered, because the next commit certifies its context.
 	if count, _ := slices.BinarySearch(heights, tip); count > 0 {
-		if _, size, err := s.readSnapshotChunk(heights[count-1], nil, 0, 0); err == nil {
+		if height, size := s.leases.selectOffer(heights[count-1]); height > 0 {
+			status.snapshotHeight, status.snapshotBytes = height, size
+		} else if _, size, err := s.readSnapshotChunk(heights[count-1], nil, 0, 0); err == nil {
 			status.snapshotHeight, status.snapshotBytes = heights[count-1], size
 		}
 	}
@@ -83,6 +89,8 @@ func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
 	queue := &client.requestQueue
 	if s.needsArchive(request.key) {
 		queue = &client.archiveQueue
+	} else if request.isBackground() {
+		queue = &client.backgroundQueue
 	}
 	if len(queue.requests) >= maxQueuedRequests {
 		return
@@ -113,15 +121,25 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 	}
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request, retained) }, func() {
 		s.peers.sendMessage(client, response)
-		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
-		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
-		s.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
-		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
+		if delay := s.spendBudgets(client, request, max(readBytes, minRequestBytes)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })
 		} else {
 			s.serveNextRequest(client, queue)
 		}
 	})
+}
+
+// spendBudgets charges byteCount for request, and returns the delay of the next request in its queue.
+func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount int64) time.Duration {
+	now := s.config.Loop.GetMonotonicTime()
+	if request.isBackground() {
+		s.backgroundBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.getBackgroundRate(s.config.ServedBackgroundBytesPerSecond)))
+		return s.backgroundBudget.GetDelay(now, serveBurst)
+	}
+	s.backgroundBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.ServedBackgroundBytesPerSecond))
+	client.byteBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.PeerBytesPerSecond))
+	s.totalBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.TotalBytesPerSecond))
+	return max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst))
 }
 
 // readChunk returns the response to request, and the number of bytes to charge for it, which includes
@@ -147,6 +165,9 @@ func (s *server) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkR
 	}
 	if size := int64(len(object)); offset < size {
 		response.data, response.objectBytes = object[offset:min(size, offset+chunkBytes)], size
+		if request.isBackground() && offset+chunkBytes >= size { // No other client is likely to need it soon.
+			s.cache.removeObject(request.key)
+		}
 	}
 	// Reading is several times cheaper than sending.
 	return response, int64(len(response.data)) + readBytes/4
@@ -187,6 +208,14 @@ func (s *server) encodeObject(key objectKey) []byte {
 		return s.local.encodeEpochProofs(key.index)
 	case historyProofObject:
 		return s.history.encodeHistoryProof(key)
+	case inventoryObject:
+		if s.referenceLogs != nil {
+			return encodeInventory(s.referenceLogs)
+		}
+	case shardObject:
+		if s.referenceLogs != nil {
+			return encodeShard(s.referenceLogs, key)
+		}
 	case snapshotObject:
 	}
 	return nil
@@ -218,7 +247,7 @@ func (c *objectCache) addObject(key objectKey, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.entries, c.byteCount = append(c.entries, cachedObject{key, data}), c.byteCount+len(data)
-	for len(c.entries) > maxCachedObjects || (c.byteCount > maxCachedBytes && len(c.entries) > maxPeerDownloads) {
+	for len(c.entries) > maxCachedObjects || (c.byteCount > maxCachedBytes && len(c.entries) > maxPeerDownloads+maxPeerBackgroundDownloads) {
 		c.byteCount -= len(c.entries[0].data)
 		c.entries = slices.Delete(c.entries, 0, 1)
 	}
@@ -227,5 +256,14 @@ func (c *objectCache) addObject(key objectKey, data []byte) {
 func (s *server) announceTip() {
 	if s.subscribers.hasSubscribers() {
 		s.subscribers.sendToSubscribers(s.getStatus())
+	}
+}
+
+func (c *objectCache) removeObject(key objectKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := slices.IndexFunc(c.entries, func(entry cachedObject) bool { return entry.key == key }); index >= 0 {
+		c.byteCount -= len(c.entries[index].data)
+		c.entries = slices.Delete(c.entries, index, index+1)
 	}
 }

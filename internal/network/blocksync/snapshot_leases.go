@@ -15,6 +15,9 @@ const (
 	diskSpaceDivisor   = 4
 	// servedSnapshotTimeout exceeds the longest time for which a client waits for a chunk.
 	servedSnapshotTimeout = 2 * time.Minute
+	// On a disk without further space, the oldest open snapshot is closed once the newest is snapshotRotationInterval old.
+	// The offered snapshot thus stays open at least that long, and is at most that much older than the store's.
+	snapshotRotationInterval = time.Hour
 )
 
 // snapshotLeases keeps the snapshots that peers are downloading open.
@@ -29,12 +32,40 @@ type servedSnapshot struct {
 	height     types.Height
 	file       *vfs.Reader
 	leaseCount int
+	openTime   time.Duration
 }
 
 // snapshotLease keeps the snapshot that one client requested last open. snapshot is nil if that could not be retained.
 type snapshotLease struct {
 	snapshot   *servedSnapshot
 	expiryTime time.Duration
+}
+
+// selectOffer returns the height and the size of the snapshot to offer instead of that of latestHeight, if that could not be
+// kept open, or else zeros. Peers can occupy every slot, so they decide which snapshot is offered, but cannot end its downloads.
+func (l *snapshotLeases) selectOffer(latestHeight types.Height) (height types.Height, byteCount int64) {
+	if len(l.snapshots) < maxServedSnapshots || l.retainSnapshot(l.config.Self, latestHeight) != nil {
+		return 0, 0
+	}
+	if len(l.snapshots) < maxServedSnapshots { // The last offer had the only lease of its snapshot.
+		return 0, 0
+	}
+	newest := l.snapshots[maxServedSnapshots-1]
+	if l.config.Loop.GetMonotonicTime() >= newest.openTime+snapshotRotationInterval {
+		l.evictSnapshot(l.snapshots[0])
+		return l.selectOffer(latestHeight)
+	}
+	// The node's own lease keeps it open until a download begins.
+	return newest.height, l.retainSnapshot(l.config.Self, newest.height).Size()
+}
+
+func (l *snapshotLeases) evictSnapshot(served *servedSnapshot) {
+	for _, lease := range l.byClient {
+		if lease.snapshot == served {
+			l.releaseSnapshot(served)
+			lease.snapshot = nil
+		}
+	}
 }
 
 // retainSnapshot returns the snapshot of height, which stays open for servedSnapshotTimeout or until client requests
@@ -85,7 +116,7 @@ func (l *snapshotLeases) openServedSnapshot(height types.Height) *servedSnapshot
 	if err != nil {
 		return nil
 	}
-	served := &servedSnapshot{height: height, file: file}
+	served := &servedSnapshot{height: height, file: file, openTime: l.config.Loop.GetMonotonicTime()}
 	l.snapshots = append(l.snapshots, served)
 	return served
 }

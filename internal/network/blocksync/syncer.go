@@ -1,6 +1,6 @@
 // Package blocksync brings a node up to date from its peers and serves peers that are behind:
-// catch-up by blocks, state sync by snapshot, backfill of history, the read barrier and the
-// subscription of followers.
+// catch-up by blocks, state sync by snapshot, backfill of history, the transfer of reference shards,
+// the read barrier and the subscription of followers.
 //
 // Peers are not trusted. A height that a peer claims only makes it a candidate source; the target
 // moves only on a verified commit certificate, and nothing is applied or stored before it is verified.
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
@@ -27,12 +28,14 @@ import (
 const (
 	// DefaultStateSyncLag blocks of 15,000 transfers replay in about three times the time of a snapshot
 	// of a million accounts. Below it replay wins, because it leaves no history to backfill.
-	DefaultStateSyncLag           = 100
-	DefaultOfferCollectionTime    = 200 * time.Millisecond
-	DefaultMaxSnapshotBytes       = 4 << 30
-	DefaultPeerBytesPerSecond     = 48 << 20
-	DefaultTotalBytesPerSecond    = 64 << 20
-	DefaultBackfillBytesPerSecond = 8 << 20
+	DefaultStateSyncLag        = 100
+	DefaultOfferCollectionTime = 200 * time.Millisecond
+	DefaultMaxSnapshotBytes    = 4 << 30
+	DefaultPeerBytesPerSecond  = 48 << 20
+	DefaultTotalBytesPerSecond = 64 << 20
+	// With the charge for reading, DefaultServedBackgroundBytesPerSecond sends 64 MiB/s, about half of 1 Gbit/s.
+	DefaultServedBackgroundBytesPerSecond = 80 << 20
+	DefaultBackgroundBytesPerSecond       = 512 << 20
 )
 
 // Config holds the dependencies and limits of a Syncer. Callbacks run on Loop and must not block;
@@ -79,6 +82,10 @@ type Config struct {
 	OnEpochProof func(proof *types.EpochProof)
 	// GetAvailableDiskBytes, if set, returns the free space of the file system that holds the snapshots.
 	GetAvailableDiskBytes func() uint64
+	// GetSpareShare, if set, returns the part of the background rates, from 0 to 1, that the node can afford.
+	GetSpareShare func() float64
+	// GetPrunableHeight, if set, returns the height up to which the store will be pruned once the archive has been verified.
+	GetPrunableHeight func() types.Height
 
 	// StateSyncLag is how many heights a snapshot must be ahead of the tip to be preferred to blocks.
 	StateSyncLag types.Height
@@ -88,8 +95,8 @@ type Config struct {
 	MaxSnapshotBytes int64
 	// PeerBytesPerSecond and TotalBytesPerSecond bound what is served to one peer and to all.
 	PeerBytesPerSecond, TotalBytesPerSecond int64
-	// BackfillBytesPerSecond bounds the download of history.
-	BackfillBytesPerSecond int64
+	// BackgroundBytesPerSecond and ServedBackgroundBytesPerSecond bound the history that an idle node downloads and serves.
+	BackgroundBytesPerSecond, ServedBackgroundBytesPerSecond int64
 }
 
 // services is what the components of a Syncer share. Only local may be used off the loop.
@@ -110,6 +117,7 @@ type Syncer struct {
 	epochs       *epochSync
 	catchUp      *catchUp
 	stateSync    *stateSync
+	fetcher      *backgroundFetcher
 	backfill     *backfill
 	history      *historySync
 	forks        *forkDetector
@@ -126,7 +134,8 @@ func New(config Config) *Syncer {
 	config.MaxSnapshotBytes = cmp.Or(config.MaxSnapshotBytes, DefaultMaxSnapshotBytes)
 	config.PeerBytesPerSecond = cmp.Or(config.PeerBytesPerSecond, DefaultPeerBytesPerSecond)
 	config.TotalBytesPerSecond = cmp.Or(config.TotalBytesPerSecond, DefaultTotalBytesPerSecond)
-	config.BackfillBytesPerSecond = cmp.Or(config.BackfillBytesPerSecond, DefaultBackfillBytesPerSecond)
+	config.BackgroundBytesPerSecond = cmp.Or(config.BackgroundBytesPerSecond, DefaultBackgroundBytesPerSecond)
+	config.ServedBackgroundBytesPerSecond = cmp.Or(config.ServedBackgroundBytesPerSecond, DefaultServedBackgroundBytesPerSecond)
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -139,8 +148,10 @@ func New(config Config) *Syncer {
 }
 
 func newComponents(shared *services) *Syncer {
-	s := &Syncer{services: shared, forks: &forkDetector{shared}, subscription: &subscription{services: shared}, backfill: &backfill{services: shared}}
-	s.history = &historySync{services: shared, tree: historytree.New(s.config.Store.GetSideFile(historyTreeFileName))}
+	s := &Syncer{services: shared, forks: &forkDetector{shared}, subscription: &subscription{services: shared}}
+	s.fetcher = &backgroundFetcher{services: shared, durations: map[objectKind][]time.Duration{}}
+	s.backfill = &backfill{services: shared, fetcher: s.fetcher, slots: map[types.Height]*backfillSlot{}}
+	s.history = &historySync{services: shared, fetcher: s.fetcher, tree: historytree.New(s.config.Store.GetSideFile(historyTreeFileName))}
 	s.catchUp = &catchUp{services: shared, forks: s.forks, subscription: s.subscription, slots: map[types.Height]*blockSlot{}}
 	s.stateSync = &stateSync{services: shared, catchUp: s.catchUp, history: s.history, forks: s.forks}
 	s.discovery = &tipDiscovery{services: shared, forks: s.forks, stateSync: s.stateSync}
@@ -165,8 +176,19 @@ func (s *Syncer) Start() {
 	s.config.Loop.Post(func() {
 		s.runProbeTimer()
 		s.history.runHistoryTimer()
-		s.backfill.scheduleBackfill(backfillRetryInterval)
+		s.backfill.pauseBackfill(backfillRetryInterval)
 	})
+}
+
+// StartShardTransfer begins to serve logs and to fill their gaps. It must be called at most once, and before the loop runs.
+// readArchivedShard may be nil; it may block, and its result need not be authentic.
+func (s *Syncer) StartShardTransfer(logs ReferenceLogs, readArchivedShard func(id referencelog.ID, index int64) ([]byte, error)) {
+	s.server.referenceLogs = logs
+	shards := &shardSync{
+		services: s.services, fetcher: s.fetcher, logs: logs, readArchivedShard: readArchivedShard,
+		inventories: &inventorySync{services: s.services, barrier: s.barrier, logs: logs},
+	}
+	s.config.Loop.Post(shards.runShardTimer)
 }
 
 // HandleMessage handles a message of transport.Sync. A malformed one is dropped.
@@ -301,9 +323,6 @@ func (s *Syncer) ReceiveEpochProofs(firstEpoch types.Epoch, reader io.Reader) er
 // truthfully report at most T afterwards.
 func (s *Syncer) WaitUntilCurrent(done func(types.Height)) (cancel func()) {
 	waiter := &barrierWaiter{done: done}
-	s.config.Loop.Post(func() {
-		s.barrier.waiters = append(s.barrier.waiters, waiter)
-		s.barrier.advanceBarrier()
-	})
+	s.config.Loop.Post(func() { s.barrier.addWaiter(waiter) })
 	return func() { s.config.Loop.Post(func() { s.barrier.removeWaiter(waiter) }) }
 }

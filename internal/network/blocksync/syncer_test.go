@@ -376,6 +376,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	certificate := &types.SignedStatement{Statement: types.Statement{Type: types.Precommit, Height: 1}}
 	for _, seed := range []message{
 		&statusRequest{true}, &statusResponse{certificate, 1, 2}, &chunkRequest{1, objectKey{kind: blockObject, index: 2}, 3},
+		&chunkRequest{1, objectKey{kind: shardObject, index: 2, end: 3}, 4},
 		&chunkResponse{1, 2, 3, []byte{4}}, &barrierRequest{1}, &barrierResponse{1, 2}, &confirmAnnouncement{height: 1},
 	} {
 		f.Add(encodeMessage(seed))

@@ -48,6 +48,9 @@ type Report struct {
 	// ClockOffsetMs is the node's clock minus the power-weighted median of the answering validators' clocks.
 	ClockOffsetMs      int64  `json:"clock_offset_ms"`
 	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+	// DiskDaysLeft is nil unless the disk is filling.
+	DiskDaysLeft *float64    `json:"disk_days_left,omitempty"`
+	Readiness    []Readiness `json:"readiness,omitempty"`
 
 	// AnsweringPower includes the node's own. VotingPower is the part of it that is current and can vote.
 	AnsweringPower types.Power   `json:"answering_power"`
@@ -60,6 +63,13 @@ type Report struct {
 	OmissionCounts map[string]int `json:"omission_counts,omitempty"`
 	// MissingCauses holds, by name, the cause for each validator that is not in VotingPower.
 	MissingCauses map[string]string `json:"-"`
+}
+
+// Readiness is the state of one stage of a recovery: "voting", "references" or "history".
+type Readiness struct {
+	Name    string `json:"name"`
+	IsReady bool   `json:"is_ready"`
+	Cause   string `json:"cause,omitempty"`
 }
 
 // MissingFirm is a firm with validators that contribute nothing to VotingPower.

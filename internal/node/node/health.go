@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"syscall"
@@ -173,7 +174,12 @@ func getDiskSpace(directory string) (availableBytes, sizeBytes uint64) {
 
 // buildHealthReport probes the validators, which takes up to a second.
 func (n *node) buildHealthReport() *health.Report {
-	return health.Diagnose(n.observeHealth(n.prober.Probe(n.replica.State.GetView().Validators)))
+	report := health.Diagnose(n.observeHealth(n.prober.Probe(n.replica.State.GetView().Validators)))
+	report.Readiness = n.listReadiness()
+	if daysLeft := n.diskForecast.getDaysLeft(); !math.IsInf(daysLeft, 1) {
+		report.DiskDaysLeft = &daysLeft
+	}
+	return report
 }
 
 func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.Observation {

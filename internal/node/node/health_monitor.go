@@ -31,6 +31,8 @@ func (n *node) logHealthChanges(ctx context.Context) {
 		commitTime, _ := n.commits.getLastCommit()
 		n.prober.MeasureQuorumDelay(n.replica.State.GetView().Validators, n.home.NodeKey.GetPublicKey(), time.Since(commitTime) > minStallTime)
 		previous, observation := alarms, n.observeHealth(nil)
+		isRecovering := observation.IsIndexIncomplete || (observation.MissingHeights != "" && !observation.IsBackfillStalled) || n.isCatchingUp()
+		n.diskForecast.observeSample(diskSample{time.Now(), observation.DiskAvailableBytes, observation.DiskSizeBytes}, isRecovering)
 		// These two are no errors after a start or an upgrade. The archiver and the index log their own failures.
 		observation.IsArchiveUnchecked, observation.IsIndexIncomplete = false, false
 		observation.State.LacksHistory = observation.MissingHeights != ""

@@ -118,6 +118,8 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
 		func() float64 { return n.commits.getClockOffset().Seconds() })
 	n.metrics.registry.MustRegister(scheduleCollector(n.replica.State.GetView))
+	addGauge("zuvaro_disk_days_left", "Days until the data disk is full at the rate of the last day; +Inf if it does not fill.", n.diskForecast.getDaysLeft)
+	addGauge("zuvaro_spare_share", "Share of their highest rates at which this node downloads and serves history.", n.spareCapacity.getShare)
 	registerDiskGauges(n.metrics.registry, n.home.Config.DataDirectory, false)
 	addGauge("zuvaro_api_certificate_remaining_ratio", "Share of the API certificate's lifetime that remains: 0 or less while it is not valid, and 1 without TLS.", func() float64 {
 		if n.certificate == nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -34,6 +35,13 @@ func (n *node) listMissingHeights() store.RangeSet {
 	return missing
 }
 
+func (n *node) getPrunableHeight() types.Height {
+	if n.archiver == nil {
+		return 0
+	}
+	return n.archiver.GetPrunableHeight()
+}
+
 // listUncheckedHeights returns the pruned heights while the archive has not shown whether it holds them.
 func (n *node) listUncheckedHeights() store.RangeSet {
 	if n.archiver == nil {
@@ -43,7 +51,10 @@ func (n *node) listUncheckedHeights() store.RangeSet {
 }
 
 // checkHistory fails while the node does not count as a copy of the chain's history and its index.
-func (n *node) checkHistory() error {
+func (n *node) checkHistory() error { return errors.Join(n.checkBlocks(), n.checkIndex()) }
+
+// checkBlocks fails while the log and the archive together may lack a height.
+func (n *node) checkBlocks() error {
 	unchecked := n.listUncheckedHeights() // First, because a height becomes missing before it counts as checked.
 	if missing := n.listMissingHeights(); len(missing) > 0 {
 		return fmt.Errorf("backfilling: this node lacks heights %s", describeHeights(missing))
@@ -51,7 +62,7 @@ func (n *node) checkHistory() error {
 	if len(unchecked) > 0 {
 		return fmt.Errorf("waiting for the archive: this node may lack the pruned heights %s", describeHeights(unchecked))
 	}
-	return n.checkIndex()
+	return nil
 }
 
 // checkIndex fails while the index is closed or lacks heights of a firm, whose references the node then cannot check.

@@ -83,6 +83,8 @@ type node struct {
 	metrics       *metrics
 	prober        *health.Prober
 	commits       commitTracker
+	spareCapacity spareCapacity
+	diskForecast  diskForecast
 	// startHeight is the last height that the node had at its start.
 	startHeight types.Height
 	// peerSets holds the hashes of the validator sets behind the current peer list.
@@ -190,6 +192,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	group.Go(func() error { n.followIndexScope(groupContext); return nil })
 	group.Go(func() error { return n.serveAPI(groupContext) })
 	group.Go(func() error { return n.operator.setHandler(groupContext, n.newOperatorHandler()) })
+	group.Go(func() error { n.spareCapacity.followLoad(groupContext); return nil })
 	group.Go(func() error { n.logHealthChanges(groupContext); return nil })
 	// The handler reads the index and the store, which are about to close.
 	defer n.operator.handler.Store(http.NewServeMux())
@@ -221,6 +224,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		availableBytes, _ := getDiskSpace(settings.DataDirectory)
 		return availableBytes
 	}
+	replicaConfig.Sync.GetSpareShare, replicaConfig.Sync.GetPrunableHeight = n.spareCapacity.getShare, n.getPrunableHeight
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey, replicaConfig.MarkPath = n.home.ValidatorKey, settings.SignerMarkFile
 	}

@@ -25,6 +25,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		SubmitBundle:      n.replica.Mempool.SubmitBundle,
 	})
 	defer batchBundler.Close()
+	n.spareCapacity.isCongested.Store(new(batchBundler.IsCongested))
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index,
 		Statements: n.statements, Replayer: n.newReplayer(),
@@ -49,6 +50,7 @@ func (n *node) newOperatorHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
 	registerHealthHandlers(mux, n.checkLiveness, n.checkServing, n.checkMaintenance, n.buildHealthReport)
+	n.registerReadinessHandlers(mux)
 	if n.home.Config.Metrics.EnableProfiling {
 		registerProfileHandlers(mux)
 	}

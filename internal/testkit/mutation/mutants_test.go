@@ -98,7 +98,7 @@ var mutants = []mutant{
 	{"heights below a gap are confirmed", signer, []patch{{signerFile, " || !s.branch.IsStored(confirm.Height, s.position.Height-1)", ""}}},
 	{"confirm ignores the time of earlier votes", signer, []patch{{signerFile, "confirm.ParentTime <= jump.ParentTime", "false"}}},
 	{"confirm ignores the context of earlier votes", signer, []patch{{signerFile, "contextHash != jump.ContextHash", "contextHash.IsZero()"}}},
-	{"backfill does not check times", simulator, []patch{{"internal/network/blocksync/backfill.go", "header.Payload.Time <= header.Context.ParentTime || ", ""}}},
+	{"backfill does not check times", simulator, []patch{{"internal/network/blocksync/backfill_store.go", "header.Payload.Time <= header.Context.ParentTime || ", ""}}},
 	{"read barrier does not ask the next set", simulator, []patch{{"internal/network/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
 	{"read barrier asks nobody", simulator, []patch{{"internal/network/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
 	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/network/blocksync/barrier.go", " && b.config.IsRecovered()", ""}}},

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
@@ -36,12 +37,22 @@ func TestWipedValidatorVotesAgainAfterStateSync(t *testing.T) {
 	})
 }
 
+func isBlockRequest(message *simnet.Message, height uint64) bool {
+	reader := codec.NewReader(message.Payload)
+	version, messageType, _ := reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint32()
+	return message.Channel == transport.Sync && version == syncVersion && messageType == syncChunkRequest &&
+		reader.ReadUint8() == syncBlockObject && reader.ReadUint64() == height
+}
+
 func TestBackfilledBlockIsConfirmedOnlyOnceItIsLinkedToTheOlderHistory(t *testing.T) {
 	runScriptWithSeed(t, 1, withSnapshots, func(s *script) {
 		wiped := s.honest[0]
 		s.dropSteps(types.Confirm)
+		// The first block is withheld, so a gap remains however fast the backfill is.
+		isDelivered := s.filterMessage
+		s.filterMessage = func(message *simnet.Message) bool { return isDelivered(message) && !isBlockRequest(message, 1) }
 		s.wipeAtHeight100(wiped)
-		s.height = wiped.replica.Store.GetMissingHeights().GetLastRange().Last
+		s.height = 50 // Confirm repair collects the certificates of the newest heights meanwhile.
 		s.waitUntil(time.Minute, "backfill of one block", func() bool { return wiped.replica.Store.GetRanges().Contains(s.height) })
 		requestConfirm := func() bool {
 			s.deliver(&consensus.ConfirmRequest{Height: s.height}, wiped)

@@ -141,6 +141,16 @@ func writePassedOverFirms(table io.Writer, report *health.Report) {
 	}
 }
 
+func writeReadiness(table io.Writer, stages []health.Readiness) {
+	for _, stage := range stages {
+		if stage.IsReady {
+			fmt.Fprintf(table, "Ready\t%s\n", stage.Name)
+		} else {
+			fmt.Fprintf(table, "Not ready\t%s: %s\n", stage.Name, stage.Cause)
+		}
+	}
+}
+
 func writeReport(output io.Writer, report *health.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s\n%s\n", verdictHeadings[report.Verdict], report.Explanation)
@@ -156,7 +166,12 @@ func writeReport(output io.Writer, report *health.Report) error {
 	fmt.Fprintf(table, "\nNode\t%s at height %d, round %d; its last block is %.1f s old\n", report.Node, report.Height, report.Round, float64(report.BlockAgeMs)/1000)
 	fmt.Fprintf(table, "Power\t%s answers and %s can vote; a quorum needs more than 66.7%%\n",
 		formatShare(report.AnsweringPower, report.TotalPower), formatShare(report.VotingPower, report.TotalPower))
-	fmt.Fprintf(table, "Clock\t%+d ms from the other validators\nDisk\t%.1f GB free\n", report.ClockOffsetMs, float64(report.DiskAvailableBytes)/1e9)
+	fmt.Fprintf(table, "Clock\t%+d ms from the other validators\nDisk\t%.1f GB free", report.ClockOffsetMs, float64(report.DiskAvailableBytes)/1e9)
+	if report.DiskDaysLeft != nil {
+		fmt.Fprintf(table, "; full in %.1f days at the recent rate", *report.DiskDaysLeft)
+	}
+	fmt.Fprintln(table)
+	writeReadiness(table, report.Readiness)
 	writeOmissions(table, report.OmissionCounts)
 	writePassedOverFirms(table, report)
 	if len(report.MissingFirms) == 0 {

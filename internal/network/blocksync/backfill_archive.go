@@ -3,7 +3,6 @@ package blocksync
 import (
 	"fmt"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -12,7 +11,7 @@ import (
 // beside the downloads from peers, so that a silent archive does not delay them.
 func (b *backfill) backfillFromArchive(height types.Height) {
 	archive := b.config.Store.GetArchive()
-	if archive == nil || b.isReadingArchive || b.isBackfillSuspended() || !b.config.Store.GetMissingHeights().Contains(height) {
+	if archive == nil || b.isReadingArchive || b.isBackfillSuspended() || !b.listGaps().Contains(height) {
 		return
 	}
 	nextContext, isKnown := b.local.findContext(height + 1)
@@ -35,7 +34,7 @@ func (b *backfill) backfillFromArchive(height types.Height) {
 			b.isReadingArchive = false
 			return
 		}
-		b.config.Loop.PostAfter(ratelimit.GetCost(int64(byteCount), b.config.BackfillBytesPerSecond), func() {
+		b.config.Loop.PostAfter(b.fetcher.getCost(int64(byteCount)), func() {
 			b.isReadingArchive = false
 			b.backfillFromArchive(height - 1)
 		})

@@ -1,0 +1,134 @@
+package blocksync
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// startNodeWithGap returns a node at the tip that lacks every block.
+func (c *testCluster) startNodeWithGap(index int, configure func(*Config)) *testNode {
+	node := c.startNode(index, configure)
+	for _, committed := range c.history {
+		node.state.Commit(modelchain.Must(node.state.ExecuteBlock(committed.Block)))
+		if committed.GetHeight()%testEpochLength == testEpochLength-2 {
+			c.requireNoError(node.config.LightClient.AddEpochProof(&types.EpochProof{Header: committed.Header, Commit: committed.Certificate}))
+		}
+	}
+	c.requireNoError(node.store.ResetTip(c.history[len(c.history)-1].Commit))
+	return node
+}
+
+// measureBackfill returns the simulated time from the start of node's backfill to its end.
+func (n *testNode) measureBackfill() time.Duration {
+	startTime := n.cluster.GetTime() + backfillRetryInterval
+	n.requireCompleteHistory()
+	return n.cluster.GetTime() - startTime
+}
+
+func TestBackfillIsPipelinedBesideSilentSlowAndLyingPeers(t *testing.T) {
+	const heightCount, oneWayDelay = 600, 25 * time.Millisecond
+	for seed := range uint64(4) {
+		cluster := newTestCluster(t, seed, 10, 10)
+		cluster.network.MinDelay, cluster.network.MaxDelay = oneWayDelay, oneWayDelay
+		cluster.extendChain(heightCount, cluster.startNodes(9)...)
+		cluster.network.Intercept = func(sent *simnet.Message) bool {
+			chunk, isChunk := modelchain.Must(decodeMessage(slices.Clone(sent.Payload))).(*chunkResponse)
+			switch {
+			case !isChunk || sent.From.Label > 2:
+				return true
+			case sent.From.Label == 1:
+				cluster.network.Deliver(*sent, 1900*time.Millisecond)
+			case sent.From.Label == 2: // Only the block above shows that this next context is false.
+				if proven, err := codec.Decode(chunk.data, readProvenBlock); err == nil {
+					proven.confirm = nil
+					proven.commit.NextContext.StateRoot[0]++
+					chunk.data = proven.block.AppendTo(proven.appendTo(nil))
+					chunk.objectBytes = int64(len(chunk.data))
+					sent.Payload = encodeMessage(chunk)
+				}
+				return true
+			}
+			return false
+		}
+		elapsed := cluster.startNodeWithGap(9, nil).measureBackfill()
+		if t.Logf("seed %d took %v", seed, elapsed); elapsed > heightCount*2*oneWayDelay/5 {
+			t.Errorf("expected less than a fifth of one round trip for each height")
+		}
+	}
+}
+
+func TestBackfillTakesOnlyTheSpareCapacityOfEitherEnd(t *testing.T) {
+	cluster := newTestCluster(t, 1, 4, 10)
+	cluster.rowCount = 8000
+	sourceShare := 1.0
+	cluster.extendChain(40, cluster.startNode(0, func(config *Config) { config.GetSpareShare = func() float64 { return sourceShare } }))
+	floorTime := time.Duration(len(cluster.history)*len(cluster.history[0].Block.AppendTo(nil))) * time.Second / minBackgroundBytesPerSecond
+	for index, shares := range [][2]float64{{1, 1}, {0, 1}, {1, 0}} {
+		sourceShare = shares[0]
+		node := cluster.startNodeWithGap(1+index, func(config *Config) { config.GetSpareShare = func() float64 { return shares[1] } })
+		elapsed := node.measureBackfill()
+		if isIdle := index == 0; (isIdle && elapsed > floorTime/4) || (!isIdle && (elapsed < floorTime/2 || elapsed > 2*floorTime)) {
+			t.Errorf("backfill took %v with spare shares of %v; the lowest rate takes %v", elapsed, shares, floorTime)
+		}
+		node.process.Stop()
+	}
+}
+
+func TestBackgroundRequestsDoNotDelayCatchUp(t *testing.T) {
+	cluster := newTestCluster(t, 1, 2, 10)
+	cluster.rowCount = 8000
+	source := cluster.startNode(0, func(config *Config) { config.ServedBackgroundBytesPerSecond = 1 << 20 })
+	cluster.extendChain(12, source)
+	node := cluster.startNodeWithGap(1, nil)
+	cluster.RunFor(3 * time.Second)
+	cluster.extendChain(2, source)
+	node.ReportPeerTip(source.config.Self, source.getTip())
+	if cluster.waitUntil(hintDelay+100*time.Millisecond, "catch-up", node.isAtTip); len(node.store.GetMissingHeights()) == 0 {
+		t.Fatal("the backfill has ended before the catch-up")
+	}
+}
+
+func TestBackfillSkipsPrunableHeightsOnlyWhileTheArchiveIsBeingVerified(t *testing.T) {
+	cluster := newTestCluster(t, 1, 2, 10)
+	cluster.extendChain(100, cluster.startNode(0, nil))
+	node := cluster.startNodeWithGap(1, func(config *Config) { config.GetPrunableHeight = func() types.Height { return 60 } })
+	expectStored := func(firstHeight types.Height) {
+		t.Helper()
+		if cluster.RunFor(pruneTimeout * 3 / 4); !slices.Equal(node.store.GetRanges(), store.RangeSet{{First: firstHeight, Last: 100}}) {
+			t.Fatalf("the log holds %v, expected %d to 100", node.store.GetRanges(), firstHeight)
+		}
+	}
+	for _, prunedHeight := range []types.Height{10, 20} {
+		expectStored(61)
+		cluster.requireNoError(node.store.Prune(prunedHeight))
+	}
+	expectStored(61)
+	expectStored(21)
+}
+
+func TestBackfillIsNotSlowedByALoweredBlockLimit(t *testing.T) {
+	cluster := newTestCluster(t, 1, 4, 10)
+	cluster.extendChain(20, cluster.startNodes(3)...)
+	// Small blocks stand for large ones: a source reports this size to every download whose limit is lower.
+	var node *testNode
+	oldBlockBytes := 3 * getMaxBlockObjectBytes(cluster.chain.Genesis.Parameters.MaxBlockBytes)
+	cluster.rewriteMessages(func(_, _ int, original message) message {
+		if chunk, isChunk := original.(*chunkResponse); isChunk {
+			if active := node.downloads.active[chunk.downloadID]; active != nil && active.key.kind == blockObject && active.maxBytes < oldBlockBytes {
+				chunk.objectBytes = oldBlockBytes
+			}
+		}
+		return original
+	})
+	node = cluster.startNodeWithGap(3, nil)
+	if elapsed := node.measureBackfill(); elapsed > time.Second {
+		t.Errorf("backfill of 20 heights took %v, expected at most 1s", elapsed)
+	}
+}
