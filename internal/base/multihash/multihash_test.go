@@ -51,7 +51,8 @@ func TestHashMessagesEqualsTheStandardLibrary(t *testing.T) {
 func FuzzHashMessages(f *testing.F) {
 	f.Add([]byte{0, 55, 56, 63, 64, 111, 112, 119, 120, 127, 128, 255}, uint8(0))
 	f.Fuzz(func(t *testing.T, lengths []byte, extraLength uint8) {
-		requireStandardDigests(t, newMessages(len(lengths), func(index int) int { return int(lengths[index]) + index%3*int(extraLength) }))
+		messages := newMessages(len(lengths), func(index int) int { return int(lengths[index]) + index%3*int(extraLength) })
+		forEachPath(t, func(t *testing.T) { requireStandardDigests(t, messages) })
 	})
 }
 
@@ -93,7 +94,7 @@ func BenchmarkHashPairs(b *testing.B) {
 func BenchmarkHashMessages(b *testing.B) {
 	forEachPath(b, func(b *testing.B) {
 		for _, size := range []struct{ bitCount, count, length int }{
-			{256, 128, 36}, {256, 128, 80}, {256, 7, 80}, {256, 7, 4096}, {256, 16, 4096}, {512, 2, 144}, {512, 64, 144},
+			{256, 128, 36}, {256, 128, 80}, {256, 128, 240}, {256, 7, 80}, {256, 7, 4096}, {256, 16, 4096}, {512, 2, 144}, {512, 64, 144},
 		} {
 			b.Run(fmt.Sprintf("sha%d/messages=%d/bytes=%d", size.bitCount, size.count, size.length), func(b *testing.B) {
 				messages := newMessages(size.count, func(int) int { return size.length })

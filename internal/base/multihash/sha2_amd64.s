@@ -997,3 +997,79 @@ TEXT ·hashPairLanes(SB), NOSPLIT, $0-16
 	VEXTRACTI32X4 $3, Z7, 496(DX)
 	VZEROUPPER
 	RET
+
+DATA initialPairs<>+0(SB)/4, $0x9b05688c
+DATA initialPairs<>+4(SB)/4, $0x510e527f
+DATA initialPairs<>+8(SB)/4, $0xbb67ae85
+DATA initialPairs<>+12(SB)/4, $0x6a09e667
+DATA initialPairs<>+16(SB)/4, $0x5be0cd19
+DATA initialPairs<>+20(SB)/4, $0x1f83d9ab
+DATA initialPairs<>+24(SB)/4, $0xa54ff53a
+DATA initialPairs<>+28(SB)/4, $0x3c6ef372
+GLOBL initialPairs<>(SB), RODATA|NOPTR, $32
+
+DATA byteReversal<>+0(SB)/8, $0x8090a0b0c0d0e0f
+DATA byteReversal<>+8(SB)/8, $0x1020304050607
+GLOBL byteReversal<>(SB), RODATA|NOPTR, $16
+
+#define EXTEND(w0, w1, w2, w3) \
+	SHA256MSG1 w1, w0; MOVO w3, X13; PALIGNR $4, w2, X13; PADDD X13, w0; SHA256MSG2 w3, w0
+
+#define FOUR_ROUNDS(first, second, words, constants) \
+	MOVOU constants, X0; PADDD words, X0; SHA256RNDS2 X0, first, second; PSHUFD $0x0e, X0, X0; SHA256RNDS2 X0, second, first
+
+// func hashTwoPadded(firstDigest, secondDigest *[32]byte, first, second *paddedMessage, blockCount int)
+TEXT ·hashTwoPadded(SB), NOSPLIT, $64-40
+	MOVQ first+16(FP), R8
+	MOVQ second+24(FP), R9
+	MOVQ blockCount+32(FP), CX
+	MOVOU byteSwap256<>(SB), X14; MOVOU initialPairs<>(SB), X1; MOVOU initialPairs<>+16(SB), X2; MOVO X1, X7; MOVO X2, X8
+block:
+	MOVOU X1, 0(SP)
+	MOVOU X2, 16(SP)
+	MOVOU X7, 32(SP)
+	MOVOU X8, 48(SP)
+	MOVOU 0(R8), X3; PSHUFB X14, X3; FOUR_ROUNDS(X1, X2, X3, constants256<>+0(SB))
+	MOVOU 0(R9), X9; PSHUFB X14, X9; FOUR_ROUNDS(X7, X8, X9, constants256<>+0(SB))
+	MOVOU 16(R8), X4; PSHUFB X14, X4; FOUR_ROUNDS(X1, X2, X4, constants256<>+16(SB))
+	MOVOU 16(R9), X10; PSHUFB X14, X10; FOUR_ROUNDS(X7, X8, X10, constants256<>+16(SB))
+	MOVOU 32(R8), X5; PSHUFB X14, X5; FOUR_ROUNDS(X1, X2, X5, constants256<>+32(SB))
+	MOVOU 32(R9), X11; PSHUFB X14, X11; FOUR_ROUNDS(X7, X8, X11, constants256<>+32(SB))
+	MOVOU 48(R8), X6; PSHUFB X14, X6; FOUR_ROUNDS(X1, X2, X6, constants256<>+48(SB))
+	MOVOU 48(R9), X12; PSHUFB X14, X12; FOUR_ROUNDS(X7, X8, X12, constants256<>+48(SB))
+	EXTEND(X3, X4, X5, X6); FOUR_ROUNDS(X1, X2, X3, constants256<>+64(SB))
+	EXTEND(X9, X10, X11, X12); FOUR_ROUNDS(X7, X8, X9, constants256<>+64(SB))
+	EXTEND(X4, X5, X6, X3); FOUR_ROUNDS(X1, X2, X4, constants256<>+80(SB))
+	EXTEND(X10, X11, X12, X9); FOUR_ROUNDS(X7, X8, X10, constants256<>+80(SB))
+	EXTEND(X5, X6, X3, X4); FOUR_ROUNDS(X1, X2, X5, constants256<>+96(SB))
+	EXTEND(X11, X12, X9, X10); FOUR_ROUNDS(X7, X8, X11, constants256<>+96(SB))
+	EXTEND(X6, X3, X4, X5); FOUR_ROUNDS(X1, X2, X6, constants256<>+112(SB))
+	EXTEND(X12, X9, X10, X11); FOUR_ROUNDS(X7, X8, X12, constants256<>+112(SB))
+	EXTEND(X3, X4, X5, X6); FOUR_ROUNDS(X1, X2, X3, constants256<>+128(SB))
+	EXTEND(X9, X10, X11, X12); FOUR_ROUNDS(X7, X8, X9, constants256<>+128(SB))
+	EXTEND(X4, X5, X6, X3); FOUR_ROUNDS(X1, X2, X4, constants256<>+144(SB))
+	EXTEND(X10, X11, X12, X9); FOUR_ROUNDS(X7, X8, X10, constants256<>+144(SB))
+	EXTEND(X5, X6, X3, X4); FOUR_ROUNDS(X1, X2, X5, constants256<>+160(SB))
+	EXTEND(X11, X12, X9, X10); FOUR_ROUNDS(X7, X8, X11, constants256<>+160(SB))
+	EXTEND(X6, X3, X4, X5); FOUR_ROUNDS(X1, X2, X6, constants256<>+176(SB))
+	EXTEND(X12, X9, X10, X11); FOUR_ROUNDS(X7, X8, X12, constants256<>+176(SB))
+	EXTEND(X3, X4, X5, X6); FOUR_ROUNDS(X1, X2, X3, constants256<>+192(SB))
+	EXTEND(X9, X10, X11, X12); FOUR_ROUNDS(X7, X8, X9, constants256<>+192(SB))
+	EXTEND(X4, X5, X6, X3); FOUR_ROUNDS(X1, X2, X4, constants256<>+208(SB))
+	EXTEND(X10, X11, X12, X9); FOUR_ROUNDS(X7, X8, X10, constants256<>+208(SB))
+	EXTEND(X5, X6, X3, X4); FOUR_ROUNDS(X1, X2, X5, constants256<>+224(SB))
+	EXTEND(X11, X12, X9, X10); FOUR_ROUNDS(X7, X8, X11, constants256<>+224(SB))
+	EXTEND(X6, X3, X4, X5); FOUR_ROUNDS(X1, X2, X6, constants256<>+240(SB))
+	EXTEND(X12, X9, X10, X11); FOUR_ROUNDS(X7, X8, X12, constants256<>+240(SB))
+	MOVOU 0(SP), X0; PADDD X0, X1
+	MOVOU 16(SP), X0; PADDD X0, X2
+	MOVOU 32(SP), X0; PADDD X0, X7
+	MOVOU 48(SP), X0; PADDD X0, X8
+	ADDQ $64, R8; ADDQ $64, R9; DECQ CX; JNZ block; MOVOU byteReversal<>(SB), X14
+	MOVQ firstDigest+0(FP), DX
+	MOVO X2, X0; PUNPCKHQDQ X1, X0; PSHUFB X14, X0; MOVOU X0, 0(DX)
+	MOVO X2, X0; PUNPCKLQDQ X1, X0; PSHUFB X14, X0; MOVOU X0, 16(DX)
+	MOVQ secondDigest+8(FP), DX
+	MOVO X8, X0; PUNPCKHQDQ X7, X0; PSHUFB X14, X0; MOVOU X0, 0(DX)
+	MOVO X8, X0; PUNPCKLQDQ X7, X0; PSHUFB X14, X0; MOVOU X0, 16(DX)
+	RET

@@ -2,13 +2,15 @@ package multihash
 
 import "testing"
 
-// forEachPath runs test without AVX-512, and with it if the processor has it.
+// forEachPath runs test with each extension that the processor has, and with none.
 func forEachPath[T interface{ Run(string, func(T)) bool }](t T, test func(T)) {
-	isSupported := hasAVX512
-	defer func() { hasAVX512 = isSupported }()
-	hasAVX512 = false
+	isSHASupported, isAVX512Supported := hasSHA, hasAVX512
+	hasSHA, hasAVX512 = false, false
 	t.Run("plain", test)
-	if hasAVX512 = isSupported; isSupported {
+	if hasSHA = isSHASupported; hasSHA {
+		t.Run("sha", test)
+	}
+	if hasAVX512 = isAVX512Supported; hasAVX512 {
 		t.Run("avx512", test)
 	}
 }
