@@ -3,6 +3,7 @@ package verify_test
 import (
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofvectors"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -69,5 +70,22 @@ func BenchmarkCheckReceipt(b *testing.B) {
 				verify.CheckProofs(anchor, receipt)
 			}
 		})
+	}
+}
+
+func TestCachingSchemeRemembersEachCheckOfAnAcceptedCallAndNoneOfARefusedOne(t *testing.T) {
+	key := crypto.NewBLSPrivateKey(crypto.Seed{1})
+	validators := requireSuccess(types.NewValidatorSet([]types.Validator{{Name: "v", Firm: "firm", Power: 1, PublicKey: key.GetPublicKey()}}))
+	newCheck := func(message, signedMessage string) types.SignatureCheck {
+		aggregate := types.Aggregate{Signers: types.NewBitmap(1, 0), Signature: key.Sign([]byte(signedMessage))}
+		return types.SignatureCheck{Validators: validators, Message: []byte(message), Aggregate: aggregate}
+	}
+	counter := new(callCountingScheme)
+	scheme, first, second, invalid := verify.NewCachingScheme(counter), newCheck("a", "a"), newCheck("b", "b"), newCheck("a", "b")
+	if scheme.Verify(first, invalid) || !scheme.Verify(first, second) || scheme.Verify(first, invalid) || scheme.Verify(invalid) {
+		t.Fatal("a call with an invalid check is accepted, or one without is refused")
+	}
+	if counter.callCount = 0; !scheme.Verify(second) || counter.callCount != 0 {
+		t.Errorf("a check of an accepted call is refused or takes %d further calls", counter.callCount)
 	}
 }

@@ -67,6 +67,9 @@ func parseFirmKeys(texts []string) ([]types.FirmKey, error) {
 		if err == nil {
 			keys[index].Roles, err = action.ParseRoles(roles)
 		}
+		if err == nil && keys[index].Roles != 0 && keys[index].PublicKey.HasSmallOrder() {
+			err = fmt.Errorf("public key %s has small order, so no signature is valid for it", keys[index].PublicKey)
+		}
 		if err != nil {
 			return nil, err
 		}
