@@ -18,11 +18,12 @@ var errStreamEnded = errors.New("the stream ended without a result")
 
 // attempt is one SubmitBatches request to one node.
 type attempt struct {
-	node     *node
-	batches  []*outgoingBatch
-	cancel   context.CancelFunc
-	sendTime time.Time
-	upload   *upload
+	node        *node
+	batches     []*outgoingBatch
+	cancel      context.CancelFunc
+	sendTime    time.Time
+	upload      *upload
+	isAtOwnNode bool
 	// check is the weakest state of the batches at sendTime.
 	check checkState
 	// answerDelay after sendTime, the first message is due.

@@ -125,10 +125,10 @@ func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *u
 	if d.counters.submissions.Add(1); due[0].failureCount > 0 {
 		d.counters.resends.Add(1)
 	}
-	answerDelay := (d.pool.getHedgeDelay() + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
+	answerDelay := (d.pool.getSilenceLimit(entryNode) + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
 	a := &attempt{
-		node: entryNode, batches: due, cancel: cancel, sendTime: time.Now(), upload: upload,
+		node: entryNode, batches: due, cancel: cancel, sendTime: time.Now(), upload: upload, isAtOwnNode: d.firm != nil && entryNode.isOwnedBy(d.firm.Firm),
 		answerDelay: min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)) + upload.allowance,
 	}
 	if verifiedHeight := d.chain.getHeight(); verifiedHeight > 0 {
@@ -177,6 +177,7 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		a.hasAnswered = true
 		a.upload.recordAnswer(a.node.getRoundTrip())
 		d.pool.recordResponseTime(a.node, time.Since(a.sendTime))
+		a.node.peakDelay.recordDelay(time.Since(a.sendTime) - a.node.getTransitTime() - a.upload.allowance)
 	}
 }
 
@@ -277,7 +278,9 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 	}
 	d.markDone(batch)
 	d.stalls.recordReceipts(a, &d.queue.commits, d.signingTime)
-	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
+	if !d.isBacklog {
+		d.linger.recordInclusion(header, d.startTime, batch.rowCount)
+	}
 	d.rechecks = append(d.rechecks, d.finishBatch(result)...)
 }
 

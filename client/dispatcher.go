@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxJobRows ends the linger early. It counts the rows of posted groups too.
+	// maxJobRows of one firm end its linger early. It counts the rows of posted groups too.
 	maxJobRows = 8192
 	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
 	maxJobBatches = 1024
@@ -32,8 +32,10 @@ type firmQueue struct {
 	// checks is nil in the queue of the drafts for which the client holds no key.
 	checks *checkQueue
 
-	// The remaining fields require the dispatcher's mutex. hasBacklog says that entries have had to wait.
-	entries    []*entry
+	// The remaining fields require the dispatcher's mutex. lingering has lingeringCount references, and goes to entries when the linger ends.
+	lingering, entries []*entry
+	lingeringCount     int
+	// hasBacklog says that entries have had to wait.
 	hasBacklog bool
 }
 
@@ -99,8 +101,8 @@ func countEntriesBefore(entries []*entry, deadline time.Time) int {
 	return count
 }
 
-// dispatcher turns submitted entries into jobs. The entries of one linger period that need not wait form one job, and
-// share requests. A firm with a backlog gets jobs of its own, so that it delays no other.
+// dispatcher turns submitted entries into jobs. The entries of one linger period that need not wait form one job.
+// A firm with a backlog gets jobs of its own, so that it delays no other.
 type dispatcher struct {
 	lifetime  context.Context
 	options   *Options
@@ -110,10 +112,7 @@ type dispatcher struct {
 	startJob    func(entries []*entry, isBacklog bool)
 	failEntries func(entries []*entry, cause error)
 
-	mutex     sync.Mutex
-	lingering []*entry
-	// referenceCount is that of lingering.
-	referenceCount            int
+	mutex                     sync.Mutex
 	lingerTimer, releaseTimer *time.Timer
 }
 
@@ -124,9 +123,9 @@ func (d *dispatcher) addEntry(e *entry) error {
 	if d.lifetime.Err() != nil {
 		return context.Cause(d.lifetime)
 	}
-	d.lingering, d.referenceCount = append(d.lingering, e), d.referenceCount+e.countReferences()
-	if d.referenceCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) {
-		d.dispatchLingeringEntries()
+	q := e.queue
+	if q.lingering, q.lingeringCount = append(q.lingering, e), q.lingeringCount+e.countReferences(); q.lingeringCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) {
+		d.dispatchLingeringEntries(q)
 	} else if d.lingerTimer == nil {
 		d.lingerTimer = time.AfterFunc(d.getLinger(), d.endLinger)
 	}
@@ -136,23 +135,24 @@ func (d *dispatcher) addEntry(e *entry) error {
 func (d *dispatcher) endLinger() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.dispatchLingeringEntries()
+	if d.lingerTimer != nil {
+		d.lingerTimer.Stop()
+		d.lingerTimer = nil
+	}
+	d.dispatchLingeringEntries(d.queues...)
 }
 
 // dispatchLingeringEntries and updateBacklog require the mutex.
-func (d *dispatcher) dispatchLingeringEntries() {
-	if d.lingerTimer != nil {
-		d.lingerTimer.Stop()
-	}
+func (d *dispatcher) dispatchLingeringEntries(queues ...*firmQueue) {
 	deadline := time.Now().Add(d.options.Timeout)
-	for _, e := range d.lingering {
-		e.deadline, e.queue.entries = deadline, append(e.queue.entries, e)
-	}
-	clear(d.lingering)
-	d.lingering, d.referenceCount, d.lingerTimer = d.lingering[:0], 0, nil
 	var shared []*entry
-	for _, q := range d.queues {
-		if q.hasBacklog || len(q.entries) == 0 {
+	for _, q := range queues {
+		for _, e := range q.lingering {
+			e.deadline = deadline
+		}
+		q.entries = append(q.entries, q.lingering...)
+		clear(q.lingering)
+		if q.lingering, q.lingeringCount = q.lingering[:0], 0; q.hasBacklog || len(q.entries) == 0 {
 			continue
 		}
 		entries := q.takeStartableEntries(d.options.MaxBatch)

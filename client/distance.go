@@ -18,6 +18,8 @@ const (
 	nearTolerance = 15 * time.Millisecond
 	// A longer sample raises a round trip by 1/roundTripRiseDivisor of the difference, so queueing hardly does.
 	roundTripRiseDivisor = 32
+	// peakHalfLife is the time in which a peakDelay halves.
+	peakHalfLife = 4 * time.Second
 	// measurementTimeout bounds how long silent nodes delay a bulk read.
 	measurementTimeout = time.Second
 	// unmeasuredRoundTrip sorts a node without a sample last.
@@ -30,6 +32,33 @@ func (n *node) recordRoundTrip(sample time.Duration) {
 		sample = current + (sample-current)/roundTripRiseDivisor
 	}
 	n.roundTrip.Store(int64(max(sample, 1)))
+}
+
+// peakDelay is the longest recent delay of a node's answers, beyond its round trip. It is safe for concurrent use.
+type peakDelay struct {
+	mutex    sync.Mutex
+	delay    time.Duration
+	peakTime time.Time
+}
+
+func (p *peakDelay) recordDelay(delay time.Duration) {
+	if delay > p.getDelay() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.delay, p.peakTime = min(delay, maxHedgeDelay), time.Now()
+	}
+}
+
+func (p *peakDelay) getDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Duration(float64(p.delay) * math.Exp2(-time.Since(p.peakTime).Seconds()/peakHalfLife.Seconds()))
+}
+
+// getSilenceLimit returns the silence of n, beyond the transit time, that suggests a failure. A node that is short of CPU
+// answers irregularly, and each false alarm adds to its load. So a late answer raises the limit, for this node only.
+func (p *nodePool) getSilenceLimit(n *node) time.Duration {
+	return max(p.getHedgeDelay(), min(2*n.peakDelay.getDelay(), maxHedgeDelay))
 }
 
 // measureRoundTrips probes those of nodes that have no sample yet, for at most measurementTimeout.
@@ -108,5 +137,5 @@ func (p *nodePool) updateNetworkDelay() {
 
 // getMaxLag returns how much later than the first node a healthy node n may show a block to the client.
 func (p *nodePool) getMaxLag(n *node) time.Duration {
-	return p.getHedgeDelay() + n.getRoundTrip() + time.Duration(p.networkDelay.Load())
+	return p.getSilenceLimit(n) + n.getRoundTrip() + time.Duration(p.networkDelay.Load())
 }

@@ -12,13 +12,10 @@ const (
 	foreignEntryNodeCount = 2
 )
 
-// getEntryFilter returns the test of whether an own node of f should get its batches. A node fails probes in an
-// overload, and moving that backlog to other firms would add their attestation requests to the load.
+// getEntryFilter returns the test of whether an own node of f should get its batches.
 func (c *Client) getEntryFilter(f *firm) func(*node) bool {
-	isOverloaded := f.queue.commits.getProgress().isOverloaded()
-	return func(n *node) bool {
-		return !n.isAvoidedAsEntry() && (n.isHealthy() || (isOverloaded && !n.isStopped.Load() && c.stalls.isDelivering(n)))
-	}
+	failoverDelay := c.stalls.getFailoverDelay(&f.queue.commits)
+	return func(n *node) bool { return !n.isAvoidedAsEntry() && !n.isDownFor(failoverDelay) }
 }
 
 // selectOwnNode returns a nearest own node of f, which may be nil, that is not among failedNodes. However far it is, it is

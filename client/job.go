@@ -29,14 +29,16 @@ type job struct {
 	// ctx ends at Options.Timeout or with the client.
 	ctx       context.Context
 	startTime time.Time
+	// isBacklog says that the entries have waited for a window, so that their blocks show no deadline.
+	isBacklog bool
 	steps     sync.WaitGroup
 }
 
 // runJob returns once each of entries, which ascend by deadline, has its results.
-func (c *Client) runJob(entries []*entry) {
+func (c *Client) runJob(entries []*entry, isBacklog bool) {
 	ctx, cancel := context.WithDeadlineCause(c.lifetime, entries[len(entries)-1].deadline, ErrTimeout)
 	defer cancel()
-	j := &job{Client: c, ctx: ctx, startTime: time.Now()}
+	j := &job{Client: c, ctx: ctx, startTime: time.Now(), isBacklog: isBacklog}
 	j.startEntries(entries)
 	j.steps.Wait()
 }
@@ -176,7 +178,7 @@ func (j *job) postponeEntries(entries []*entry) {
 	for _, e := range entries {
 		e.isDuplicate, e.delayCause, e.deadline = false, errTooManyLookalikes, deadline
 	}
-	j.steps.Go(func() { j.runJob(entries) })
+	j.steps.Go(func() { j.runJob(entries, true) })
 }
 
 // checkAtCurrentHeight checks entries again. A stale "unused" suffices for signing, because the chain checks the later

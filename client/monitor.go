@@ -79,9 +79,8 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 	for n, probe := range probes {
 		switch {
 		case !probe.startTime.IsZero():
-			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getHedgeDelay()-probeInterval/10 {
+			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getSilenceLimit(n)-probeInterval/10 {
 				n.markDown(0)
-				n.isStopped.CompareAndSwap(false, silence >= stoppedDelay)
 			}
 		case uploadDelay > slowProbeFactor*probeInterval && tickCount%slowProbeFactor != 0:
 		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.attemptCount.Load() > 0 || (includesDownNodes && !n.isHealthy()):
@@ -100,8 +99,10 @@ func (c *Client) probeNode(n *node, previousClaim types.Height, uploadDelay time
 	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{}))
 	if err != nil || response.Msg.GetChainId() != c.chainID.String() {
 		n.markDown(failurePenalty)
-		n.isStopped.Store(true)
 		return 0
+	}
+	if n.getRoundTrip() > 0 { // The first probe includes the handshakes.
+		n.peakDelay.recordDelay(time.Since(startTime) - n.getRoundTrip() - uploadDelay)
 	}
 	n.recordRoundTrip(time.Since(startTime))
 	n.recordStatus(response.Msg, verifiedHeight, c.pool.getMaxLag(n)-probeInterval/10)

@@ -27,8 +27,6 @@ const (
 	invalidProofPenalty = time.Minute
 	// downMemory is longer than the time between two probes of a node that is down.
 	downMemory = 5 * time.Second
-	// stoppedDelay is longer than the stalls of a node that is only busy.
-	stoppedDelay = time.Second
 	// entryPenalty applies to a node that answers, but refuses or withholds batches.
 	entryPenalty = 30 * time.Second
 
@@ -49,14 +47,13 @@ type node struct {
 	Endpoint
 	Services
 	audience string
-	// isStopped says that the latest probe failed, or showed silence or lag for stoppedDelay.
-	isStopped atomic.Bool
 	// hasAnsweredSurvey says that the node's status arrived before the latest survey ended.
 	hasAnsweredSurvey atomic.Bool
 	// attemptCount submissions to the node are open.
 	attemptCount atomic.Int64
 	// roundTrip is in nanoseconds.
 	roundTrip atomic.Int64
+	peakDelay peakDelay
 	// convictedFirms is the claim of the node's latest status, or nil.
 	convictedFirms atomic.Pointer[[]string]
 	downloads      downloadMeter
@@ -65,8 +62,9 @@ type node struct {
 	receiptTime latestTime
 
 	mutex sync.Mutex
-	// isDown holds from a failure until the first good probe after avoidUntil.
+	// isDown holds from a failure until the first good probe after avoidUntil. downTime is when it was last set.
 	isDown     bool
+	downTime   time.Time
 	avoidUntil time.Time
 	statusTime time.Time
 	// Until avoidAsEntryUntil the node gets batches only if too few others are healthy.
@@ -154,10 +152,12 @@ func (n *node) addCredentials(header http.Header, chainID types.Hash, keys ...Fi
 	return nil
 }
 
-func (n *node) isHealthy() bool {
+func (n *node) isHealthy() bool { return !n.isDownFor(0) }
+
+func (n *node) isDownFor(duration time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return !n.isDown
+	return n.isDown && time.Since(n.downTime) >= duration
 }
 
 // mayBeHealthy also holds if nothing has confirmed for downMemory that the node is down. A client that only reads sends no probes.
@@ -191,7 +191,7 @@ func (n *node) mayIndex(name string) bool {
 func (n *node) markDown(penalty time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isDown = true
+	n.setDown(true)
 	if until := time.Now().Add(penalty); until.After(n.avoidUntil) {
 		n.avoidUntil = until
 	}
@@ -219,6 +219,13 @@ func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight t
 		n.lagTarget, n.lagStart = verifiedHeight, now
 	}
 	isLagging := height < n.lagTarget && now.Sub(n.lagStart) >= maxLag
-	n.isStopped.Store(isLagging && now.Sub(n.lagStart) >= stoppedDelay)
-	n.isDown = !status.GetIsReady() || isLagging || now.Before(n.avoidUntil)
+	n.setDown(!status.GetIsReady() || isLagging || now.Before(n.avoidUntil))
+}
+
+// setDown requires the mutex.
+func (n *node) setDown(isDown bool) {
+	if isDown && !n.isDown {
+		n.downTime = time.Now()
+	}
+	n.isDown = isDown
 }

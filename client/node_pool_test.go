@@ -36,6 +36,7 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 	farOwn, own, secondOwn := newMeasuredNode("own", 80*ms), newMeasuredNode("own", 9*ms), newMeasuredNode("own", 2*ms)
 	far, near, secondNear := newMeasuredNode("far", 40*ms), newMeasuredNode("near", ms), newMeasuredNode("second", ms)
 	c := &Client{pool: &nodePool{nodes: []*node{farOwn, own, secondOwn, far, new(node), near, secondNear}}}
+	c.stalls.pool = c.pool
 	f := &firm{ownNodes: c.pool.nodes[:3], queue: newFirmQueue(nil, nil, 1)}
 	requireSelection := func(activeWork int64, expected ...*node) {
 		t.Helper()
@@ -59,12 +60,12 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 	requireSelection(1, secondOwn)
 	own.markDown(0)
 	secondOwn.avoidAsEntry()
-	requireSelection(1<<20, farOwn)
+	requireSelection(0, farOwn)
 	farOwn.markDown(0)
-	requireSelection(1<<20, near, secondNear)
+	requireSelection(0, near, secondNear)
 	near.markDown(0)
 	secondNear.markDown(0)
-	requireSelection(1<<20, far)
+	requireSelection(0, far)
 }
 
 func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {

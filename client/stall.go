@@ -15,8 +15,8 @@ const (
 	maxQueueFactor = 4
 	// A firm with at most smallFirmWork in its commit window can afford to resend all of it at the first doubt.
 	smallFirmWork = 8192
-	// falseAlarmMemory is how long an answer of a node that was taken for down shows that nodes are only busy.
-	falseAlarmMemory = 2 * time.Second
+	// failoverDelayPerWork is about what the nodes spend on each unit of work that is sent again.
+	failoverDelayPerWork = 10 * time.Microsecond
 )
 
 // stall says why the batches of an attempt should also go to another node.
@@ -38,8 +38,6 @@ type stallDetector struct {
 	blockInterval time.Duration
 	// includedSendTime is the latest at which an attempt with receipts was sent.
 	includedSendTime latestTime
-	// falseAlarmTime is when a node last sent receipts after a downStall.
-	falseAlarmTime latestTime
 }
 
 // getReceiptTimeout allows a batch to miss one block.
@@ -58,20 +56,13 @@ func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow, signing
 	a.node.receiptTime.advanceTo(now)
 	s.includedSendTime.advanceTo(a.sendTime)
 	window.recordReceipt(a.sendTime, now.Sub(signingTime), a.stall == noStall && now.Sub(a.sendTime) > s.getReceiptTimeout())
-	if a.stall == downStall {
-		s.falseAlarmTime.advanceTo(now)
-	}
 }
 
 // findStall judges a, which isFirst if no earlier attempt of its delivery has stalled. hasMissedBlocks says that the chain has reached a.overdueHeight.
 func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) stall {
-	window, answerDelay, isPending := &a.batches[0].getQueue().commits, a.answerDelay, a.hasPendingBatch()
-	// Nodes answer late and fail probes in an overload, and a fast failover gains nothing for rows that wait anyway.
-	isOverloaded := isPending && window.getProgress().isOverloaded()
-	if isOverloaded {
-		answerDelay = max(answerDelay, s.getReceiptTimeout())
-	}
-	isDue := time.Since(a.sendTime) > answerDelay
+	window, isPending := &a.batches[0].getQueue().commits, a.hasPendingBatch()
+	failoverDelay := s.getFailoverDelay(window)
+	isDue := time.Since(a.sendTime) > a.answerDelay+failoverDelay
 	isOmitted := isDue && isPending && s.isOmitted(a, window, isFirst, hasMissedBlocks)
 	if !isOmitted {
 		a.omissionTime = time.Time{}
@@ -81,7 +72,7 @@ func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) sta
 	switch {
 	case isDue && !a.hasAnswered:
 		return silenceStall
-	case (isDue || isFirst) && !isOverloaded && s.isNodeDown(a):
+	case (isDue || isFirst) && a.node.isDownFor(failoverDelay) && slices.ContainsFunc(s.pool.nodes, (*node).isHealthy):
 		return downStall
 	case isOmitted && time.Since(a.omissionTime) >= s.pool.getMaxLag(a.node):
 		return omissionStall
@@ -89,10 +80,13 @@ func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) sta
 	return noStall
 }
 
-// isNodeDown requires that another node is up. After a false alarm, only a stopped node loses the batches that it has admitted.
-func (s *stallDetector) isNodeDown(a *attempt) bool {
-	mayBeBusy := a.hasAnswered && !a.node.isStopped.Load() && time.Since(s.falseAlarmTime.getTime()) < falseAlarmMemory
-	return !a.node.isHealthy() && !mayBeBusy && slices.ContainsFunc(s.pool.nodes, (*node).isHealthy)
+// getFailoverDelay returns how much longer the firm of window waits for a node that seems down. The more work it would send
+// again, the more a false alarm costs. A fast failover gains nothing for an overloaded firm, whose rows wait anyway.
+func (s *stallDetector) getFailoverDelay(window *commitWindow) time.Duration {
+	if window.getProgress().isOverloaded() {
+		return s.getReceiptTimeout()
+	}
+	return min(time.Duration(window.activeWork.Load())*failoverDelayPerWork, s.getReceiptTimeout())
 }
 
 // isOmitted reports whether the batches of a, whose firm has window, should have their receipts.
@@ -106,6 +100,7 @@ func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, has
 		isQueueAdvancing := time.Since(progress.receiptTime) < timeout && progress.latestSendTime.Sub(a.sendTime) < timeout
 		return isLate && (!isQueueAdvancing || age > maxQueueFactor*timeout)
 	}
-	// Without a queue, batches commit in order. So one block shows a node that withholds or cannot forward them.
-	return isLate || (isFirst && !a.hasReceipts && s.includedSendTime.getTime().Sub(a.sendTime) > s.pool.getMaxLag(a.node)+a.upload.allowance)
+	// Without a queue, batches commit in order. So one block shows another firm's node that withholds them.
+	// At an own node it more often shows a busy network, and avoiding that node would add a check and an attestation to every batch.
+	return isLate || (isFirst && !a.isAtOwnNode && !a.hasReceipts && s.includedSendTime.getTime().Sub(a.sendTime) > s.pool.getMaxLag(a.node)+a.upload.allowance)
 }

@@ -39,11 +39,12 @@ func TestAnsweredAttemptStallsUnlessAQueueExplainsItsDelay(t *testing.T) {
 	const ms = time.Millisecond
 	// Each block has the receipts of a batch that was sent lead after the attempt.
 	for name, test := range map[string]struct {
-		lead                                time.Duration
-		isFull, isLarge, isSameNode, isIdle bool
-		expectedAge                         time.Duration
+		lead                                       time.Duration
+		isFull, isLarge, isSameNode, isIdle, isOwn bool
+		expectedAge                                time.Duration
 	}{
 		"overtaken":                        {lead: 200 * ms, expectedAge: 1100 * ms},
+		"overtaken at an own node":         {lead: 2600 * ms, isOwn: true, expectedAge: 3100 * ms},
 		"overtaken within the node's lag":  {lead: 100 * ms, expectedAge: 10150 * ms},
 		"large firm, node without receipt": {lead: 200 * ms, isLarge: true, expectedAge: 1100 * ms},
 		"large firm, busy node":            {lead: 200 * ms, isLarge: true, isSameNode: true, expectedAge: 10150 * ms},
@@ -54,6 +55,7 @@ func TestAnsweredAttemptStallsUnlessAQueueExplainsItsDelay(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newStallFixture(new(node))
+			f.attempt.isAtOwnNode = test.isOwn
 			other := &attempt{node: new(node), sendTime: f.attempt.sendTime.Add(test.lead)}
 			if test.isSameNode {
 				other.node = f.attempt.node
@@ -87,25 +89,48 @@ func TestBlocksWithoutABatchCountOnlyAfterTheReceiptTimeout(t *testing.T) {
 	})
 }
 
-func TestAfterAFalseAlarmOnlyAStoppedNodeLosesItsBatches(t *testing.T) {
+func TestNodeThatSeemsDownKeepsItsBatchesLongerTheMoreAResendWouldCost(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		activeWork  int64
+		isFull      bool
+		expectedAge time.Duration
+	}{{activeWork: 100, expectedAge: 50 * ms}, {activeWork: 25_000, expectedAge: 250 * ms}, {activeWork: 1 << 20, expectedAge: 2500 * ms}, {isFull: true, expectedAge: 2500 * ms}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newStallFixture(new(node))
+			f.attempt.node.markDown(0)
+			f.window.activeWork.Store(test.activeWork)
+			keepFull := func() {
+				if test.isFull {
+					f.window.recordFull()
+				}
+			}
+			keepFull()
+			if age := f.measureStall(keepFull); age != test.expectedAge {
+				t.Errorf("%+v: the attempt stalled after %s", test, age)
+			}
+		})
+	}
+}
+
+func TestLateAnswerRaisesTheSilenceLimitOfItsNodeForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newStallFixture(new(node))
-		expectStall := func(expected stall) {
+		pool, n := &nodePool{minHedgeDelay: 100 * time.Millisecond}, new(node)
+		expectLimit := func(n *node, expected time.Duration) {
 			t.Helper()
-			if actual := f.findStall(f.attempt, true, false); actual != expected {
-				t.Errorf("the stall is %d, expected %d", actual, expected)
+			if limit := pool.getSilenceLimit(n); limit != expected {
+				t.Errorf("the limit is %s, expected %s", limit, expected)
 			}
 		}
-		f.attempt.node.markDown(0)
-		expectStall(downStall)
-		f.recordReceipts(&attempt{node: new(node), sendTime: time.Now(), stall: downStall}, f.window, time.Now())
-		expectStall(noStall)
-		f.attempt.node.isStopped.Store(true)
-		expectStall(downStall)
-		f.attempt.node.isStopped.Store(false)
-		time.Sleep(falseAlarmMemory)
-		expectStall(downStall)
-		f.window.recordFull()
-		expectStall(noStall)
+		n.peakDelay.recordDelay(400 * time.Millisecond)
+		n.peakDelay.recordDelay(time.Millisecond)
+		expectLimit(n, 800*time.Millisecond)
+		expectLimit(new(node), 100*time.Millisecond)
+		time.Sleep(peakHalfLife)
+		expectLimit(n, 400*time.Millisecond)
+		n.peakDelay.recordDelay(time.Hour)
+		expectLimit(n, maxHedgeDelay)
+		time.Sleep(6 * peakHalfLife)
+		expectLimit(n, 100*time.Millisecond)
 	})
 }

@@ -152,7 +152,7 @@ func (c *Client) startJob(entries []*entry, isBacklog bool) {
 	c.activeRowCount.Add(rowCount)
 	c.startMonitor.Do(func() { c.tasks.Go(c.monitorNodes) })
 	c.tasks.Go(func() {
-		c.runJob(entries)
+		c.runJob(entries, isBacklog)
 		c.activeJobCount.Add(-jobCount)
 		c.activeRowCount.Add(-rowCount)
 	})
