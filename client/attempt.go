@@ -59,6 +59,7 @@ type batchResult struct {
 	// outcomes has those of batch from offset on.
 	outcomes *verify.OutcomeRange
 	offset   int
+	statuses []byte
 	// claimsRepeat is the node's unproven statement that another call submitted the batch first.
 	claimsRepeat bool
 	err          error
@@ -157,25 +158,26 @@ func (a *attempt) appendVerifiedResults(results []batchResult, blocks confirmedB
 	const saltSize = len(types.Salt{})
 	statuses, salts, rowCount := claim.GetStatuses(), claim.GetSalts(), 0
 	for _, batch := range a.batches[first:end] {
-		results = append(results, batchResult{batch: batch, offset: rowCount, claimsRepeat: claim.GetIsRepeat()})
 		rowCount += batch.rowCount
 	}
 	if len(statuses) != rowCount || len(salts) != rowCount*saltSize {
 		return nil, fmt.Errorf("%w: %d statuses and %d salt bytes for %d rows", verify.ErrInvalid, len(statuses), len(salts), rowCount)
 	}
-	leaves := make([]types.Outcome, 0, rowCount)
+	leaves, offset := make([]types.Outcome, rowCount), 0
 	for _, batch := range a.batches[first:end] {
 		for _, e := range batch.entries {
 			for index := range e.rows {
-				leaf := e.getExpectedOutcome(index)
-				leaf.Status, leaf.Salt = types.Status(statuses[len(leaves)]), types.Salt(salts[len(leaves)*saltSize:])
-				leaves = append(leaves, leaf)
+				leaves[offset] = e.getExpectedOutcome(index)
+				leaves[offset].Status, leaves[offset].Salt = types.Status(statuses[offset]), types.Salt(salts[offset*saltSize:])
+				offset++
 			}
 		}
 	}
 	outcomes, err := blocks.verifyOutcomes(leaves, claim.GetFirstPosition(), claim.GetProof())
-	for index := len(results) - (end - first); index < len(results); index++ {
-		results[index].outcomes = outcomes
+	offset = 0
+	for _, batch := range a.batches[first:end] {
+		results = append(results, batchResult{batch: batch, outcomes: outcomes, offset: offset, statuses: statuses[offset:][:batch.rowCount], claimsRepeat: claim.GetIsRepeat()})
+		offset += batch.rowCount
 	}
 	return results, err
 }

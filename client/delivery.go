@@ -53,7 +53,8 @@ func (j *job) deliverBatches(batches []*outgoingBatch, checked checkedBlock) {
 	}
 	ctx, cancel := context.WithCancel(j.lifetime)
 	defer cancel()
-	ticker := time.NewTicker(reviewInterval)
+	interval := reviewInterval
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for d.sendDueBatches(ctx); d.pendingCount > 0; {
 		select {
@@ -69,12 +70,26 @@ func (j *job) deliverBatches(batches []*outgoingBatch, checked checkedBlock) {
 		d.sendDueBatches(ctx)
 		j.checkLater(d.rechecks, 0)
 		d.rechecks = nil
+		if next := d.getReviewInterval(); next != interval {
+			interval = next
+			ticker.Reset(interval)
+		}
 	}
 	for _, a := range d.attempts {
 		a.upload.releaseBytes()
 		// A moment's grace lets a finished stream end without a reset.
 		time.AfterFunc(reviewInterval, a.cancel)
 	}
+}
+
+// getReviewInterval is longer while every batch only waits for its block. Only a probe or a block can then show a stall.
+func (d *delivery) getReviewInterval() time.Duration {
+	if slices.ContainsFunc(d.batches, func(batch *outgoingBatch) bool {
+		return !batch.isDone && (batch.attempt == nil || !batch.attempt.hasAnswered)
+	}) {
+		return reviewInterval
+	}
+	return probeInterval / 2
 }
 
 // collectDueBatches returns the batches to send now, and hands the expired ones to the index.
@@ -261,9 +276,7 @@ func (d *delivery) markDone(batch *outgoingBatch) {
 // proposer can produce the statuses unauthorized and repeated_batch for a copy of the rows. So those are only claims.
 func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 	batch, header := result.batch, &result.outcomes.Confirmation.Header
-	hasStatus := func(status types.Status) bool {
-		return slices.ContainsFunc(result.outcomes.Outcomes[result.offset:][:batch.rowCount], func(leaf types.Outcome) bool { return leaf.Status == status })
-	}
+	hasStatus := func(status types.Status) bool { return slices.Contains(result.statuses, byte(status)) }
 	switch {
 	case hasStatus(types.StatusUnauthorized):
 		d.handleFailure(a, batch, fmt.Errorf("%w at height %d", ErrUnauthorized, header.Context.Height))
@@ -285,27 +298,41 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 }
 
 // finishBatch reports the outcomes of result, and returns the entries that need another reference check instead.
-func (j *job) finishBatch(result *batchResult) (rechecks []*entry) {
+func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 	outcomes, offset := result.outcomes, result.offset
+	// The rows of a batch have consecutive positions, so the salt of the first shows whose batch has executed.
+	isOwnBatch := result.batch.entries[0].signedRows.hasSalt(0, outcomes.Outcomes[offset].Salt)
+	var finishedRowCount, work int64
 	for _, e := range result.batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
-		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
+		if work, e.work = work+e.work, 0; hasUnusedReference(leaves) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
-			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(j.genesis.Parameters.ReferenceWindow))
+			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(d.genesis.Parameters.ReferenceWindow))
 			e.isDuplicate, rechecks = true, append(rechecks, e)
-			releaseWork(e)
 		} else {
 			results := e.newResults()
 			for index := range results {
-				results[index] = j.newResult(outcomes, offset+index)
-				results[index].IsRepeat = e.isRepeat(index, &results[index]) || (result.claimsRepeat && e.lacksOwnSignature())
+				results[index] = d.newResult(outcomes, offset+index)
+				results[index].IsRepeat = (!isOwnBatch && e.isRepeat(index, &results[index])) || (result.claimsRepeat && e.lacksOwnSignature())
 			}
-			j.finishEntry(e, results)
+			e.done(results)
+			finishedRowCount += int64(len(results))
 		}
 		offset += len(leaves)
 	}
+	d.queue.commits.activeWork.Add(-work)
+	d.releaseCapacity(finishedRowCount)
 	return rechecks
+}
+
+func hasUnusedReference(leaves []types.Outcome) bool {
+	for index := range leaves {
+		if !leaves[index].Status.UsesReference() {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *delivery) abandonStalledAttempts() {

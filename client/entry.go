@@ -77,6 +77,11 @@ type signedRows struct {
 	firstRow int
 }
 
+// hasSalt reports whether the batch gives salt to the entry's row at index.
+func (r signedRows) hasSalt(index int, salt types.Salt) bool {
+	return r.saltSeed != nil && r.saltSeed.GetSalt(r.firstRow+index) == salt
+}
+
 // jointBatch is the batch of a group or an action.
 type jointBatch struct {
 	body types.BatchBody
@@ -186,14 +191,17 @@ func (e *entry) getLastUseHeight() (height types.Height) {
 
 // isRepeat reports whether result, which has a receipt of the row at index, stems from another batch than the entry's own. Its salt shows that.
 func (e *entry) isRepeat(index int, result *Result) bool {
-	hasSalt := func(rows signedRows) bool {
-		return rows.saltSeed != nil && rows.saltSeed.GetSalt(rows.firstRow+index) == result.GetOutcome().Salt
-	}
+	hasSalt := func(rows signedRows) bool { return rows.hasSalt(index, result.GetOutcome().Salt) }
 	return !hasSalt(e.signedRows) && !slices.ContainsFunc(e.replacedRows, hasSalt)
 }
 
 func (e *entry) hasUsedReference() bool {
-	return e.getLastUseHeight() > 0 || slices.ContainsFunc(e.rows, func(r row) bool { return r.earlierUseErr != nil })
+	for index := range e.rows {
+		if e.rows[index].firstUse.Height > 0 || e.rows[index].earlierUseErr != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // findUnusedRow returns a row for which the latest check found no use, or nil.

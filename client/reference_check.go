@@ -60,7 +60,10 @@ func (e *entry) checkReferenceDamage() error {
 
 func (r *row) checkReferenceDamage() error {
 	// An exponent keeps its apostrophe in every interface, so that a node can refuse it without a lookup.
-	if err := lookalike.CheckDamage(r.transfer.Reference); err != nil && (!r.isReferenceOriginal || errors.Is(err, lookalike.ErrExponent)) {
+	if r.isReferenceOriginal && !lookalike.HasExponent(r.transfer.Reference) {
+		return nil
+	}
+	if err := lookalike.CheckDamage(r.transfer.Reference); err != nil {
 		return fmt.Errorf("reference %q %w", r.transfer.Reference, err)
 	}
 	return nil

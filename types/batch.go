@@ -73,7 +73,12 @@ type Batch struct {
 
 // Encode returns the canonical encoding of the body.
 func (b *BatchBody) Encode() []byte {
-	buffer := make([]byte, 0, 64+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
+	const maxFixedSize = 192 // The fields of fixed size, the counts and an action's reference.
+	size := maxFixedSize + len(b.Signers)*(signerSize+signatureSize) + len(b.RowSigners) + len(b.Action)
+	for index := range b.Transfers {
+		size += b.Transfers[index].getEncodedSize()
+	}
+	buffer := make([]byte, 0, size)
 	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion1, byte(b.Kind)), uint64(b.CheckedHeight))
 	if b.HasCheckedHash() {
 		buffer[0] = batchVersion2
@@ -136,12 +141,16 @@ func (b *BatchBody) SignRandomized(chainID Hash, keys ...*crypto.Ed25519PrivateK
 
 func (b *BatchBody) signWith(signMessage func(*crypto.Ed25519PrivateKey, []byte) crypto.Ed25519Signature, chainID Hash, keys []*crypto.Ed25519PrivateKey) (*Batch, error) {
 	encoded := b.Encode()
-	message := GetBatchSigningBytes(chainID, crypto.HashBytes(encoded))
+	batch := &Batch{ID: crypto.HashBytes(encoded)}
+	message := GetBatchSigningBytes(chainID, batch.ID)
 	for _, key := range keys {
 		signature := signMessage(key, message)
 		encoded = append(encoded, signature[:]...)
 	}
-	return decodeBatchInPlace(encoded)
+	if err := batch.decodeWithoutID(encoded); err != nil {
+		return nil, err
+	}
+	return batch, nil
 }
 
 // DecodeBatch decodes an encoded body followed by its signatures and any attestations.

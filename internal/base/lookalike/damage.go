@@ -89,8 +89,12 @@ func CheckDamage(reference string) error {
 
 // HasExponent reports whether reference is a number as a spreadsheet abbreviates it.
 func HasExponent(reference string) bool {
-	return reference != "" && reference[0] <= '9' && strings.ContainsAny(reference, "eE") && strings.ContainsAny(reference, "+-.,") &&
-		strings.Trim(reference, "0123456789+-.,eE") == "" && exponentPattern.MatchString(reference)
+	for index := range len(reference) {
+		if character := reference[index]; character > '9' && character != 'e' && character != 'E' {
+			return false
+		}
+	}
+	return strings.ContainsAny(reference, "eE") && strings.ContainsAny(reference, "+-.,") && exponentPattern.MatchString(reference)
 }
 
 // IsErrorValue reports whether text is what a formula or an export writes in place of a value.
