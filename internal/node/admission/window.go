@@ -53,7 +53,8 @@ type window struct {
 	// headroomFraction, at most 1, is the part of getMaxHeadroom that remains.
 	headroomFraction float64
 	wasLate          bool
-	busiestWorkRate  float64
+	// busiestWorkRate is the mean of the busiest firm, and latestWorkRate the highest rate of a firm in the latest block.
+	busiestWorkRate, latestWorkRate float64
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
 	localFractions map[types.FirmID]float64
 }
@@ -76,8 +77,9 @@ func (w *window) getSize() types.Work {
 
 func (w *window) getBusiestWork() float64 { return w.busiestWorkRate * w.getHeightTime().Seconds() }
 
+// getMaxHeadroom lets a firm start at coldStartWorkRate, or double its rate in each height.
 func (w *window) getMaxHeadroom() float64 {
-	return max(float64(coldStartWorkRate)*w.getTargetDelay().Seconds(), w.getBusiestWork())
+	return max(float64(coldStartWorkRate)*w.getTargetDelay().Seconds(), 2*max(w.latestWorkRate, w.busiestWorkRate)*w.getHeightTime().Seconds()-w.getBusiestWork())
 }
 
 // getLocalSize returns the part of the window that firm may fill through this node.
@@ -143,9 +145,14 @@ func (w *window) updateRates() {
 	}
 	// A node that catches up commits faster than the chain did.
 	duration = max(duration, time.Duration(len(w.getLatestSamples(rateBlockCount)))*w.interval)
-	w.busiestWorkRate, w.localFractions = 0, map[types.FirmID]float64{}
+	w.busiestWorkRate, w.latestWorkRate, w.localFractions = 0, 0, map[types.FirmID]float64{}
 	for _, work := range workByFirm {
 		w.busiestWorkRate = max(w.busiestWorkRate, float64(work)/duration.Seconds())
+	}
+	latest, latestWorkByFirm := &w.samples[len(w.samples)-1], map[types.FirmID]types.Work{}
+	for key, work := range latest.workByRoute {
+		latestWorkByFirm[key.firm] += work
+		w.latestWorkRate = max(w.latestWorkRate, float64(latestWorkByFirm[key.firm])/max(latest.duration, w.interval).Seconds())
 	}
 	for firm, count := range otherNodeCounts {
 		w.localFractions[firm] = max(float64(workByRoute[route{firm, w.self}])/float64(workByFirm[firm]), 1/float64(count+1))

@@ -89,3 +89,11 @@ func TestWindowRecoversAfterAnOverload(t *testing.T) {
 		t.Errorf("usage = %+v and IsCongested = %t, expected a limit of at least %d, no queue and false", usage, gate.IsCongested(), initialWork)
 	}
 }
+
+func TestWindowDoublesInEachHeightOfALargeStep(t *testing.T) {
+	client := newStepClient(80_000, 10*time.Second, 400_000)
+	(&modelNetwork{clients: []*modelClient{client}, rowCapacity: 1_000_000, decisionTime: 100 * time.Millisecond}).runFor(20 * time.Second)
+	if slowest := client.getPercentile(100); slowest > 1600*time.Millisecond {
+		t.Errorf("the slowest batch took %v, expected at most 1.6 s", slowest)
+	}
+}

@@ -38,7 +38,7 @@ func TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant(t *testing.T) {
 		request.Header().Set("Authorization", "Bearer "+node.signFirmToken(0))
 		return handler.ListGroups(context.WithValue(ctx, callKey{}, c), request)
 	}
-	if response, err := listGroups(maxMemoryBytes); err != nil || len(response.Msg.Groups) != groupCount {
+	if response, err := listGroups(minMemoryBytes); err != nil || len(response.Msg.Groups) != groupCount {
 		t.Fatalf("the error is %v, expected %d groups", err, groupCount)
 	}
 	_, err := listGroups(callBytes)
@@ -53,7 +53,7 @@ func TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant(t *testing.T) {
 		}
 		return slices.Min(counts)
 	}
-	if refusedCount, completeCount := countAllocations(callBytes), countAllocations(maxMemoryBytes); refusedCount > completeCount/4 {
+	if refusedCount, completeCount := countAllocations(callBytes), countAllocations(minMemoryBytes); refusedCount > completeCount/4 {
 		t.Errorf("a refused call allocates %v times, expected at most a quarter of the %v of a complete one", refusedCount, completeCount)
 	}
 }

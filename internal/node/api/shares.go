@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	maxMemoryBytes = 192 << 20
+	// The calls of all tenants hold memoryBytesPerCore, which fits a second of what one core admits, and at least minMemoryBytes.
+	minMemoryBytes, memoryBytesPerCore = 192 << 20, 48 << 20
+	// maxSizedCoreCount bounds the cores from which the shares are sized.
+	maxSizedCoreCount = 32
 	// maxAnonymousMemoryBytes fits the largest request or response.
 	maxAnonymousMemoryBytes = 64 << 20
 	maxConnections          = 4096
@@ -96,16 +99,17 @@ func getLane(procedure string) fairshare.Lane {
 	}
 }
 
-// newShareConfig gives payments half of coreCount and reads a quarter, up to what one node's API can use.
+// newShareConfig gives payments half of coreCount and reads a quarter. The rest keeps the node voting during a flood of invalid signatures.
 func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
-	paymentSlots, readSlots := min(max(coreCount/2, 1), 8), min(max(coreCount/4, 1), 4)
+	coreCount = min(coreCount, maxSizedCoreCount)
+	paymentSlots, readSlots := (coreCount+1)/2, max(coreCount/4, 1)
 	connectionCount := int64(min(descriptorLimit/descriptorDivisor, maxConnections))
 	readIdleFactor := 0
 	if coreCount < 4 {
 		readIdleFactor = 1
 	}
 	return fairshare.Config{
-		Capacities:          [fairshare.ResourceCount]int64{fairshare.Memory: maxMemoryBytes, fairshare.Connections: connectionCount},
+		Capacities:          [fairshare.ResourceCount]int64{fairshare.Memory: max(minMemoryBytes, int64(coreCount)*memoryBytesPerCore), fairshare.Connections: connectionCount},
 		AnonymousCapacities: [fairshare.ResourceCount]int64{fairshare.Memory: maxAnonymousMemoryBytes, fairshare.Connections: connectionCount},
 		Lanes: []fairshare.LaneConfig{
 			// A firm can also call anonymously, and so take one of the spare slots.
