@@ -68,7 +68,8 @@ type Batch struct {
 	Attestations []Attestation
 
 	attestationByteCount int
-	work                 Work
+	// hasOnlyCommonRows is the result of readFields.
+	hasOnlyCommonRows bool
 }
 
 // Encode returns the canonical encoding of the body.
@@ -172,10 +173,10 @@ func (b *Batch) decodeWithoutID(data []byte) error {
 	}
 	reader := codec.NewReader(data)
 	b.Bytes = data
-	b.readFields(reader)
+	b.hasOnlyCommonRows = b.readFields(reader)
 	reader.ReadFixed(len(b.Signers) * signatureSize)
 	b.attestationByteCount = reader.GetRemainingCount()
-	b.Attestations, b.work = readAttestations(reader), b.BatchBody.GetWork()
+	b.Attestations = readAttestations(reader)
 	return reader.Finish()
 }
 
@@ -203,7 +204,8 @@ func (b *BatchBody) readPrefix(reader *codec.Reader) {
 	}
 }
 
-func (b *BatchBody) readFields(reader *codec.Reader) {
+// readFields reports whether Transfer.readCommonRow has read every row.
+func (b *BatchBody) readFields(reader *codec.Reader) (hasOnlyCommonRows bool) {
 	b.readPrefix(reader)
 	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
 	for index := range b.Signers {
@@ -218,9 +220,9 @@ func (b *BatchBody) readFields(reader *codec.Reader) {
 	}
 	switch b.Kind {
 	case TransferBatch:
-		b.readTransfers(reader, MaxBatchTransfers)
+		hasOnlyCommonRows = b.readTransfers(reader, MaxBatchTransfers)
 	case GroupBatch:
-		b.readTransfers(reader, MaxGroupTransfers)
+		hasOnlyCommonRows = b.readTransfers(reader, MaxGroupTransfers)
 		b.readRowSigners(reader)
 	case ActionBatch:
 		b.ActionReference, b.Action = reader.ReadString(MaxReferenceLength), reader.ReadBytes(MaxActionBytes)
@@ -230,20 +232,24 @@ func (b *BatchBody) readFields(reader *codec.Reader) {
 	default:
 		reader.Fail("unknown batch kind %d", b.Kind)
 	}
+	return hasOnlyCommonRows
 }
 
-func (b *BatchBody) readTransfers(reader *codec.Reader, maxCount int) {
+func (b *BatchBody) readTransfers(reader *codec.Reader, maxCount int) (hasOnlyCommonRows bool) {
 	b.Transfers = make([]Transfer, reader.ReadCount(maxCount, minTransferSize))
-	if len(b.Transfers) == 0 {
+	if hasOnlyCommonRows = true; len(b.Transfers) == 0 {
 		reader.Fail("batch has no transfer")
 	}
 	for index := 0; index < len(b.Transfers) && reader.GetError() == nil; index++ {
-		if size := b.Transfers[index].readCommonRow(reader.PeekRemaining()); size > 0 {
-			reader.ReadFixed(size)
-		} else if b.Transfers[index].readFields(reader); !b.Transfers[index].Options.IsZero() && !b.HasCheckedHash() {
+		if reader.SkipBytes(b.Transfers[index].readCommonRow(reader.PeekRemaining())) {
+			continue
+		}
+		hasOnlyCommonRows = false
+		if b.Transfers[index].readFields(reader); !b.Transfers[index].Options.IsZero() && !b.HasCheckedHash() {
 			reader.Fail("row %d has optional fields, which need a batch of version %d", index, batchVersion2)
 		}
 	}
+	return hasOnlyCommonRows
 }
 
 func (b *BatchBody) readRowSigners(reader *codec.Reader) {
@@ -259,6 +265,9 @@ func (b *BatchBody) readRowSigners(reader *codec.Reader) {
 		}
 	}
 }
+
+// HasOnlyPlainRows reports true only if no row has options or an extended spelling. It reads no row.
+func (b *Batch) HasOnlyPlainRows() bool { return b.hasOnlyCommonRows }
 
 // GetSignatureBytes returns the concatenated signatures, which the caller must not modify.
 func (b *Batch) GetSignatureBytes() []byte {

@@ -33,7 +33,7 @@ const optionsBit = 0x80
 // ValidateReference accepts 1 to 64 bytes of UTF-8 without control characters.
 func ValidateReference(reference string) error {
 	if len(reference) < 1 || len(reference) > MaxReferenceLength ||
-		(!lookalike.IsPrintableASCII(reference) && (!utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl))) {
+		(!lookalike.IsPlainASCII(reference) && (!utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl))) {
 		return fmt.Errorf("reference %.80q must be 1 to %d bytes of UTF-8 without control characters", reference, MaxReferenceLength)
 	}
 	return nil
@@ -94,7 +94,7 @@ func (t *Transfer) readFields(reader *codec.Reader) {
 const commonRowPrefixSize = 3*binary.MaxVarintLen64 + 8 + 3
 
 // readCommonRow is readFields, about three times as fast, for a valid row at the start of data that has
-// a code of at most 8 characters, an ASCII reference and no options. It returns the row's size, or 0 and leaves t unchanged.
+// a code of at most 8 characters, a lookalike.IsPlainASCII reference and no options. It returns the row's size, or 0 and leaves t unchanged.
 func (t *Transfer) readCommonRow(data []byte) int {
 	if len(data) < commonRowPrefixSize {
 		return 0
@@ -116,7 +116,7 @@ func (t *Transfer) readCommonRow(data []byte) int {
 		return 0
 	}
 	reference := unsafe.String(&rest[0], length) //nolint:gosec // A batch's bytes are immutable.
-	if !lookalike.IsPrintableASCII(reference) {
+	if !lookalike.IsPlainASCII(reference) {
 		return 0
 	}
 	t.Debit, t.Credit, t.Amount, t.Reference = AccountID(debit), AccountID(credit), Amount(amount), reference

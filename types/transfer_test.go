@@ -53,3 +53,14 @@ func FuzzCommonRow(f *testing.F) {
 	f.Add([]byte("\x01\x82\x01\x03\x03USD\x02\x09reference" + strings.Repeat("s", signatureSize)))
 	f.Fuzz(func(t *testing.T, data []byte) { checkCommonRow(t, data) })
 }
+
+func TestWorkWeighsReferencesThatFoldByTable(t *testing.T) {
+	asset, _ := NewAsset("USD", 2)
+	for reference, expected := range map[string]Work{"INV 1": 10, "a`b": 12, "é": 12, "0123456789abcdef`": 12} {
+		body := BatchBody{Kind: TransferBatch, Signers: []Signer{{}}, Transfers: []Transfer{{Amount: 1, Asset: asset, Reference: reference}, {Amount: 1, Asset: asset, Reference: "b"}}}
+		batch, err := DecodeBatch(append(body.Encode(), make([]byte, signatureSize)...))
+		if err != nil || batch.GetWork() != expected || body.GetWork() != expected {
+			t.Errorf("a batch with the reference %q has the work %d, expected %d; error %v", reference, batch.GetWork(), expected, err)
+		}
+	}
+}

@@ -19,7 +19,7 @@ const (
 
 // GetWork returns the work of the rows and signatures. An action counts by its size, which bounds its legs and votes.
 func (b *BatchBody) GetWork() Work {
-	work := RowWork*Work(b.getRowEquivalent()) + SignatureWork*Work(len(b.Signers))
+	work := b.getPlainWork()
 	for row := range b.Transfers {
 		if lookalike.MayHaveExtendedSpelling(b.Transfers[row].Reference) {
 			work += ExtendedRowWork - RowWork
@@ -28,12 +28,16 @@ func (b *BatchBody) GetWork() Work {
 	return work
 }
 
-// GetWork returns the work of the body, which decoding has computed.
+func (b *BatchBody) getPlainWork() Work {
+	return RowWork*Work(b.getRowEquivalent()) + SignatureWork*Work(len(b.Signers))
+}
+
+// GetWork returns the work of the body.
 func (b *Batch) GetWork() Work {
-	if b.work == 0 {
-		return b.BatchBody.GetWork()
+	if b.HasOnlyPlainRows() {
+		return b.getPlainWork()
 	}
-	return b.work
+	return b.BatchBody.GetWork()
 }
 
 // GetWork returns the work of the batches, the attestations and the entry node's signature.

@@ -70,6 +70,12 @@ func (r *Reader) GetRemainingCount() int { return len(r.data) - r.offset }
 // PeekRemaining returns the unread bytes, without consuming or copying them.
 func (r *Reader) PeekRemaining() []byte { return r.data[r.offset:] }
 
+// SkipBytes consumes length bytes of PeekRemaining, and reports whether that is any.
+func (r *Reader) SkipBytes(length int) bool {
+	r.offset += length
+	return length > 0
+}
+
 // Finish returns the first error, or an error if bytes remain.
 func (r *Reader) Finish() error {
 	if r.offset < len(r.data) {

@@ -35,18 +35,6 @@ func markOutside(word, first uint64) uint64 {
 	return word | markAtLeast(word, '~'+1) | ^markAtLeast(word, first)
 }
 
-// IsPrintableASCII reports whether every byte of text is from ' ' to '~'.
-func IsPrintableASCII(text string) bool {
-	if len(text) < wordSize {
-		return markOutside(loadShortWord(text), ' ')&highBits == 0
-	}
-	var marks uint64
-	for offset := 0; offset < len(text); offset += wordSize {
-		marks |= markOutside(loadWord(text, offset), ' ')
-	}
-	return marks&highBits == 0
-}
-
 func markExtended(word uint64) uint64 {
 	return word | markAtLeast(word, '`')&^markAtLeast(word, '`'+1)
 }
@@ -61,6 +49,21 @@ func MayHaveExtendedSpelling(text string) bool {
 		marks |= markExtended(loadWord(text, offset))
 	}
 	return marks&highBits != 0
+}
+
+// IsPlainASCII reports whether every byte of text is from ' ' to '~', and none is a backquote. Such a text has no
+// control character and no extended spelling.
+func IsPlainASCII(text string) bool {
+	if len(text) < wordSize {
+		word := loadShortWord(text)
+		return (markOutside(word, ' ')|markExtended(word))&highBits == 0
+	}
+	var marks uint64
+	for offset := 0; offset < len(text); offset += wordSize {
+		word := loadWord(text, offset)
+		marks |= markOutside(word, ' ') | markExtended(word)
+	}
+	return marks&highBits == 0
 }
 
 func lowerWord(word uint64) uint64 {

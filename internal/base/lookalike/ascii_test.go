@@ -12,8 +12,8 @@ func checkWordFunctions(t *testing.T, text string) {
 	for _, character := range []byte(text) {
 		isPrintable, mayBeExtended = isPrintable && ' ' <= character && character <= '~', mayBeExtended || character > 0x7f || character == '`'
 	}
-	if IsPrintableASCII(text) != isPrintable || MayHaveExtendedSpelling(text) != mayBeExtended {
-		t.Fatalf("%q: expected IsPrintableASCII %t and MayHaveExtendedSpelling %t", text, isPrintable, mayBeExtended)
+	if IsPlainASCII(text) != (isPrintable && !mayBeExtended) || MayHaveExtendedSpelling(text) != mayBeExtended {
+		t.Fatalf("%q: IsPlainASCII or MayHaveExtendedSpelling is wrong; printable %t, may be extended %t", text, isPrintable, mayBeExtended)
 	}
 	if folded, expected := AppendFolded([]byte("x"), text), appendReplacedForm([]byte("x"), text); !bytes.Equal(folded, expected) {
 		t.Fatalf("%q folds to %q, expected %q", text, folded, expected)

@@ -299,7 +299,7 @@ func (s *State) checkValidity(batch *types.Batch) error {
 	if err := current.checkCheckedBlock(batch); err != nil {
 		return err
 	}
-	for row := range batch.Transfers {
+	for row := 0; !batch.HasOnlyPlainRows() && row < len(batch.Transfers); row++ {
 		if !batch.Transfers[row].Options.IsZero() {
 			return fmt.Errorf("%w: row %d has some", ErrUnsupportedRow, row)
 		}

@@ -86,11 +86,18 @@ func (e *Execution) acquireBuffers() {
 	slotCount := 3*e.ledger.lastAccountCount + 8*min(e.ledger.lastEntryCount, prefetchRowCount)
 	e.accounts.slots = resetBuffer(e.buffers.accountSlots, slotCount)[:slotCount]
 	clear(e.accounts.slots)
+	outcomeCount := e.ledger.lastEntryCount * 9 / 8
+	e.results.statuses, e.results.creditFirms = slices.Grow(e.results.statuses, outcomeCount), make([]types.FirmID, 0, outcomeCount)
 	e.references.entries = resetBuffer(e.buffers.entries, e.ledger.lastEntryCount*entrySize)
 }
 
 func (e *Execution) executeRun(batches []*types.Batch, rows preparedRows) {
 	first, accounts, remainingRows := e.results.GetOutcomeCount(), e.resolveRowAccounts(batches, len(rows.keys)), rows
+	creditFirms := append(e.results.creditFirms, make([]types.FirmID, first+len(rows.keys)-len(e.results.creditFirms))...)
+	for row := range rows.keys {
+		creditFirms[first+row] = accounts[2*row+1].firm + 1
+	}
+	e.results.creditFirms = creditFirms
 	e.references.prefetchKeys(batches, rows.keys)
 	for _, batch := range batches {
 		batchRows := remainingRows.takeRows(len(batch.Transfers))

@@ -109,22 +109,24 @@ func (p *Preparation) addKeys(batches []*types.Batch, rowCount int) {
 	crypto.HashPairs(digests, preimages)
 	for _, batch := range batches {
 		for row := range batch.Transfers {
-			p.addKey(getHashKey(&digests[row]), batch.GetRowFirm(row), &batch.Transfers[row])
+			p.addKey(getHashKey(&digests[row]), batch, row)
 		}
 		digests = digests[len(batch.Transfers):]
 	}
 }
 
 // addKey completes and appends key, which is the hash of the row's preimage.
-func (p *Preparation) addKey(key *windowKey, firm types.FirmID, transfer *types.Transfer) {
-	rows, query := &p.rows, transfer.GetReferenceQuery()
+func (p *Preparation) addKey(key *windowKey, batch *types.Batch, row int) {
+	rows, firm, query := &p.rows, batch.GetRowFirm(row), batch.Transfers[row].GetReferenceQuery()
 	if p.protocol == types.Protocol1 {
 		key.markAsReference()
 	} else {
 		key.completeRowKey(firm, query)
 	}
-	if extendedKey := findExtendedKey(p.protocol, firm, query); extendedKey != nil {
-		rows.extendedKeys = append(append(rows.extendedKeys, make([]windowKey, len(rows.keys)-len(rows.extendedKeys))...), *extendedKey)
+	if !batch.HasOnlyPlainRows() {
+		if extendedKey := findExtendedKey(p.protocol, firm, query); extendedKey != nil {
+			rows.extendedKeys = append(append(rows.extendedKeys, make([]windowKey, len(rows.keys)-len(rows.extendedKeys))...), *extendedKey)
+		}
 	}
 	rows.keys = append(rows.keys, *key)
 }

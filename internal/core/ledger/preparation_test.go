@@ -21,12 +21,13 @@ func TestPreparedKeysEqualThoseOfSingleRows(t *testing.T) {
 		for range 12 {
 			appendRandomBatch(t, results, random)
 		}
-		for _, batch := range results.batches {
+		for index, batch := range results.batches {
 			for row := range batch.Transfers {
 				if random.IntN(1<<(seed%10)) == 0 {
 					batch.Transfers[row].Reference = references[random.IntN(len(references))]
 				}
 			}
+			results.batches[index] = decodeUnsigned(t, batch.BatchBody)
 		}
 		prepared := prepareKeys(protocol, results.batches)
 		remaining := prepared.rows

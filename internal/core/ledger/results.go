@@ -24,6 +24,9 @@ type Results struct {
 	// firstIndexes[i] is the index of the first outcome of batches[i].
 	firstIndexes []uint32
 	statuses     []types.Status
+	// creditFirms has, by outcome index, one more than the owner of the credit account of each executed row of a batch,
+	// and 0 for an effect. Decoded results have none.
+	creditFirms []types.FirmID
 	// effects holds, by outcome index, the unsalted outcomes that follow an action's own, and the rows of expired groups.
 	// Those precede the first batch.
 	effects map[int]*types.Outcome
@@ -152,6 +155,15 @@ func (r *Results) GetFirmOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[
 			}
 		}
 	}
+}
+
+// FindCreditFirm returns the owner of the credit account of the settled outcome at index, if execution has recorded it.
+// The debit account then belongs to the outcome's Firm.
+func (r *Results) FindCreditFirm(index int) (firm types.FirmID, isKnown bool) {
+	if index >= len(r.creditFirms) {
+		return 0, false
+	}
+	return r.creditFirms[index] - 1, r.creditFirms[index] != 0
 }
 
 // GetStatuses returns one byte for each of count outcomes from index first.

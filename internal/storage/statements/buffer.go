@@ -52,7 +52,11 @@ func (b *buffer) addBlock(added block, config *Config) {
 	heightOffset, filter := uint32(len(b.times)), entryFilter{buffer: b, config: config}
 	b.heights.Last, b.lastHash, b.times = b.heights.Last+1, added.header.GetHash(), append(b.times, added.header.Payload.Time)
 	for index, outcome := range added.results.GetOutcomes() {
+		creditFirm, isKnown := added.results.FindCreditFirm(index)
 		for change := range outcome.GetEntries() {
+			if filter.owners[filter.count], filter.lacksOwner = int32(creditFirm), filter.lacksOwner || !isKnown; change.IsDebit {
+				filter.owners[filter.count] = int32(outcome.Firm)
+			}
 			filter.ids[filter.count], filter.entries[filter.count] = change.Account, entry{change.Account, change.GetChange(), heightOffset, uint32(index)}
 			if filter.count++; filter.count == filterChunkLength {
 				filter.flushEntries()
@@ -70,6 +74,8 @@ type entryFilter struct {
 	entries [filterChunkLength]entry
 	ids     [filterChunkLength]types.AccountID
 	owners  [filterChunkLength]int32
+	// lacksOwner says that the results have not given each of owners.
+	lacksOwner bool
 	// selections caches Config.IndexesFirm by owner+1.
 	selections []selection
 }
@@ -80,7 +86,10 @@ type selection uint8
 const omittedSelection, keptSelection selection = 2, 3
 
 func (f *entryFilter) flushEntries() {
-	f.config.FindOwners(f.owners[:f.count], f.ids[:f.count])
+	if f.lacksOwner {
+		f.config.FindOwners(f.owners[:f.count], f.ids[:f.count])
+		f.lacksOwner = false
+	}
 	keptCount := 0
 	for offset, owner := range f.owners[:f.count] {
 		if int(owner+1) >= len(f.selections) || f.selections[owner+1] == 0 {
