@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,7 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -35,6 +39,8 @@ const (
 	// lowerBlockWait bounds the wait for the commit of a saved block after the node has served a higher one. The node
 	// reads a pruned height from its archive, which can be silent.
 	lowerBlockWait = 250 * time.Millisecond
+	// hashRequestDelay without the commit of a saved block makes the client ask for its hashes, which need no archive.
+	hashRequestDelay = 100 * time.Millisecond
 )
 
 // savedBlock is the block of a file. If an earlier run wrote that, its lightClient is nil: it is verified only if it shows a conflict.
@@ -59,7 +65,9 @@ type savedBlocks struct {
 	loaded []*savedBlock
 	// commitRequests maps each commitRequestKey to a *commitRequest.
 	commitRequests sync.Map
-	logger         *slog.Logger
+	// hashMatches maps each hashMatchKey to the channel of watchHashes.
+	hashMatches sync.Map
+	logger      *slog.Logger
 	// readErr is constant. isWritable says that the latest write succeeded.
 	readErr    error
 	isWritable atomic.Bool
@@ -75,6 +83,11 @@ type savedBlocks struct {
 	unsaved  []*provenBlock
 	timer    *time.Timer
 	isClosed bool
+}
+
+type hashMatchKey struct {
+	node  *node
+	block *savedBlock
 }
 
 type commitRequestKey struct {
@@ -366,6 +379,45 @@ func (s *savedBlocks) requestCommit(n *node, height types.Height) *commitRequest
 	return request
 }
 
+// watchHashes returns a channel that is closed if one of requests is slow, and n has the hashes of block. Its commits then cannot
+// contradict block. Like those commits, the hashes are not verified.
+func (s *savedBlocks) watchHashes(n *node, block *savedBlock, requests []*commitRequest) <-chan struct{} {
+	if len(requests) == 0 {
+		return nil
+	}
+	stored, isKnown := s.hashMatches.LoadOrStore(hashMatchKey{n, block}, make(chan struct{}))
+	matches := stored.(chan struct{})
+	if isKnown {
+		return matches
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(s.lifetime, witnessTimeout)
+		defer cancel()
+		for _, request := range requests {
+			if commit, err := request.waitForCommitUntil(ctx, request.startTime.Add(hashRequestDelay), nil); err == nil && commit == nil {
+				if block.hasHashesOf(ctx, n) {
+					close(matches)
+				}
+				return
+			}
+		}
+	}()
+	return matches
+}
+
+// hasHashesOf reports whether n names the same block at the height of b and, if b is confirmed, the same context after it.
+func (b *savedBlock) hasHashesOf(ctx context.Context, n *node) bool {
+	height := uint64(b.GetHeight())
+	response, err := n.Chain.GetHistoryProofs(ctx, connect.NewRequest(&zuvarov1.GetHistoryProofsRequest{ContextHeight: height + 1, Heights: []uint64{height}}))
+	if err != nil || len(response.Msg.HistoryProofs) != 1 {
+		return false
+	}
+	if proof, err := verify.DecodeHistoryProof(response.Msg.HistoryProofs[0]); err != nil || proof.BlockHash != b.Header.GetHash() {
+		return false
+	}
+	return b.confirmation == nil || bytes.Equal(response.Msg.NextContextHash, new(b.confirmation.NextContext.GetHash())[:])
+}
+
 // waitForCommit returns an error only if ctx ends or the client has stopped.
 func (r *commitRequest) waitForCommit(ctx context.Context) (*verify.CommitProof, error) {
 	select {
@@ -376,10 +428,12 @@ func (r *commitRequest) waitForCommit(ctx context.Context) (*verify.CommitProof,
 	}
 }
 
-// waitForCommitUntil is waitForCommit, but returns nil if the request is pending at deadline. A later call can get the commit.
-func (r *commitRequest) waitForCommitUntil(ctx context.Context, deadline time.Time) (*verify.CommitProof, error) {
+// waitForCommitUntil is waitForCommit, but returns nil if the request is pending at deadline, or when
+// hashesMatch is closed. A later call can get the commit.
+func (r *commitRequest) waitForCommitUntil(ctx context.Context, deadline time.Time, hashesMatch <-chan struct{}) (*verify.CommitProof, error) {
 	select {
 	case <-r.done:
+	case <-hashesMatch:
 	case <-time.After(time.Until(deadline)):
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
@@ -463,12 +517,13 @@ func (t *chainTracker) compareSavedBlocks(ctx context.Context, n *node, height t
 	for index, block := range saved.loaded {
 		isMatching := block.getLastHeight() <= height
 		isHigherServed := !servedTime.IsZero()
+		hashesMatch := saved.watchHashes(n, block, requests[index])
 		for _, request := range requests[index] {
 			deadline := request.startTime.Add(saved.maxWait)
 			if lowerDeadline := servedTime.Add(lowerBlockWait); isHigherServed && lowerDeadline.Before(deadline) {
 				deadline = lowerDeadline
 			}
-			commit, err := request.waitForCommitUntil(ctx, deadline)
+			commit, err := request.waitForCommitUntil(ctx, deadline, hashesMatch)
 			if err == nil {
 				err = t.compareSavedCommit(ctx, n, commit)
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -16,11 +15,11 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -35,6 +34,25 @@ type archivingNode struct {
 	zuvarov1connect.ChainServiceClient
 	chain          *proofchain.Chain
 	archiveLatency time.Duration
+	// servesHashes is false for a node that is still fetching its block hashes. nextContextHash replaces the true one.
+	servesHashes    bool
+	nextContextHash []byte
+}
+
+func (a *archivingNode) GetHistoryProofs(_ context.Context, request *connect.Request[zuvarov1.GetHistoryProofsRequest],
+) (*connect.Response[zuvarov1.GetHistoryProofsResponse], error) {
+	if !a.servesHashes {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the node lacks the hashes"))
+	}
+	block := a.chain.Blocks[request.Msg.Heights[0]-1]
+	response := &zuvarov1.GetHistoryProofsResponse{
+		HistoryProofs:   [][]byte{(&verify.HistoryProof{Height: block.GetHeight(), BlockHash: block.Header.GetHash()}).Encode()},
+		NextContextHash: new(block.NextContext.GetHash())[:],
+	}
+	if a.nextContextHash != nil {
+		response.NextContextHash = a.nextContextHash
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (a *archivingNode) GetCommit(ctx context.Context, request *connect.Request[zuvarov1.GetCommitRequest]) (*connect.Response[zuvarov1.GetCommitResponse], error) {
@@ -149,7 +167,7 @@ func TestSilentArchiveDoesNotUseUpAShortTimeout(t *testing.T) {
 func TestSlowArchiveShowsAForkBeforeTheFirstBlock(t *testing.T) {
 	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
 		f.switchBranch()
-		f.archiveLatency = 4 * time.Second
+		f.archiveLatency, f.servesHashes = 4*time.Second, true
 		if err := f.verifyCommit(f.openClient(Options{}), 10); !errors.Is(err, errForkFound) {
 			t.Errorf("got error %v, expected a fork", err)
 		}
@@ -185,14 +203,30 @@ func TestDamagedBlockFileIsLogged(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSilentArchiveDelaysTheFirstRun(t *testing.T) {
+func TestSilentArchiveDoesNotDelayTheFirstRun(t *testing.T) {
 	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
-		f.archiveLatency = outageDuration
-		var violation error
-		if duration := f.measureRun(10, Options{}); duration > time.Second {
-			violation = fmt.Errorf("the first run of an archive outage took %s", duration)
+		f.archiveLatency, f.servesHashes = outageDuration, true
+		if duration := f.measureRun(10, Options{}); duration > 250*time.Millisecond {
+			t.Errorf("the first run of an archive outage took %s, expected at most 250ms", duration)
 		}
-		knownissue.ExpectFailure(t, "silent-archive-delays-first-run", violation)
+	})
+}
+
+func TestConfirmedSavedBlockWaitsForTheArchiveOnlyIfTheNextContextDiffers(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		c := f.openClient(Options{})
+		_, err := c.chain.verifyConfirmation(t.Context(), c.pool.nodes[0], f.chain.Blocks[prunedHeight-1].AppendTo(nil))
+		if err = errors.Join(err, c.Close()); err != nil {
+			t.Fatal(err)
+		}
+		f.archiveLatency, f.servesHashes = outageDuration, true
+		for _, nextContextHash := range [][]byte{make([]byte, len(types.Hash{})), nil} {
+			f.nextContextHash = nextContextHash
+			c, start := f.openClient(Options{}), time.Now()
+			if _, err := c.chain.compareSavedBlocks(t.Context(), c.pool.nodes[0], 10); err != nil || (time.Since(start) > time.Second) != (nextContextHash != nil) {
+				t.Errorf("with the next context hash %x, the comparison returned %v after %s", nextContextHash, err, time.Since(start))
+			}
+		}
 	})
 }
 

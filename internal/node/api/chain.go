@@ -105,6 +105,9 @@ func (s *service) GetHistoryProofs(ctx context.Context, request *connect.Request
 		return nil, newError(codeNodeBehind, "the node is still fetching the block hashes below height %d", contextHeight)
 	}
 	response := new(zuvarov1.GetHistoryProofsResponse)
+	if hash := s.History.FindNextContextHash(heights[0]); !hash.IsZero() {
+		response.NextContextHash = hash[:]
+	}
 	for _, proof := range proofs {
 		response.HistoryProofs = append(response.HistoryProofs, proof.Encode())
 	}

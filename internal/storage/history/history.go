@@ -181,6 +181,16 @@ func (h *History) GetCommit(height types.Height) (*verify.CommitProof, *types.Co
 	return &verify.CommitProof{Header: commit.Header, Commit: commit.Certificate}, &commit.NextContext, nil
 }
 
+// FindNextContextHash returns the hash of the context after height, or the zero hash. It never waits for the archive.
+func (h *History) FindNextContextHash(height types.Height) (hash types.Hash) {
+	if source, isSupported := h.config.Store.(interface {
+		FindNextContextHash(types.Height) (types.Hash, error)
+	}); isSupported {
+		hash, _ = source.FindNextContextHash(height) // An unreadable hash is unknown.
+	}
+	return hash
+}
+
 func convertStoreError(height types.Height, err error) error {
 	if errors.Is(err, store.ErrNotFound) {
 		return fmt.Errorf("height %d is %w", height, ErrUnavailable)

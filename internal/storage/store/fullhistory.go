@@ -63,6 +63,11 @@ func (h FullHistory) ReadConfirm(height types.Height) (*types.Aggregate, error) 
 	return readLocalOrArchived(h.store, height, h.store.ReadConfirm, Archive.ReadConfirm)
 }
 
+// FindNextContextHash is Store.FindNextContextHash. It never waits for the archive.
+func (h FullHistory) FindNextContextHash(height types.Height) (types.Hash, error) {
+	return h.store.FindNextContextHash(height)
+}
+
 // GetTip is Store.GetTip.
 func (h FullHistory) GetTip() types.Height { return h.store.GetTip() }
 

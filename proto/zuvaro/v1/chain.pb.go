@@ -821,8 +821,10 @@ type GetHistoryProofsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One canonical history proof for each requested height, in the order of the request.
 	HistoryProofs [][]byte `protobuf:"bytes,1,rep,name=history_proofs,json=historyProofs,proto3" json:"history_proofs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The hash of the context after the first height, if the node knows it without its archive. It has no proof.
+	NextContextHash []byte `protobuf:"bytes,2,opt,name=next_context_hash,json=nextContextHash,proto3" json:"next_context_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetHistoryProofsResponse) Reset() {
@@ -858,6 +860,13 @@ func (*GetHistoryProofsResponse) Descriptor() ([]byte, []int) {
 func (x *GetHistoryProofsResponse) GetHistoryProofs() [][]byte {
 	if x != nil {
 		return x.HistoryProofs
+	}
+	return nil
+}
+
+func (x *GetHistoryProofsResponse) GetNextContextHash() []byte {
+	if x != nil {
+		return x.NextContextHash
 	}
 	return nil
 }
@@ -930,9 +939,10 @@ const file_zuvaro_v1_chain_proto_rawDesc = "" +
 	"\x05power\x18\x03 \x01(\x04R\x05power\"Z\n" +
 	"\x17GetHistoryProofsRequest\x12%\n" +
 	"\x0econtext_height\x18\x01 \x01(\x04R\rcontextHeight\x12\x18\n" +
-	"\aheights\x18\x02 \x03(\x04R\aheights\"A\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheights\"m\n" +
 	"\x18GetHistoryProofsResponse\x12%\n" +
-	"\x0ehistory_proofs\x18\x01 \x03(\fR\rhistoryProofs2\xaf\x03\n" +
+	"\x0ehistory_proofs\x18\x01 \x03(\fR\rhistoryProofs\x12*\n" +
+	"\x11next_context_hash\x18\x02 \x01(\fR\x0fnextContextHash2\xaf\x03\n" +
 	"\fChainService\x12F\n" +
 	"\tGetStatus\x12\x1b.zuvaro.v1.GetStatusRequest\x1a\x1c.zuvaro.v1.GetStatusResponse\x12F\n" +
 	"\tGetCommit\x12\x1b.zuvaro.v1.GetCommitRequest\x1a\x1c.zuvaro.v1.GetCommitResponse\x12X\n" +
