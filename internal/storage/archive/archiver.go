@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -56,8 +56,10 @@ type ArchiverConfig struct {
 	FindBlockHash func(types.Height) types.Hash
 	// OnForeignCommit, which may be nil, receives an archived commit that is not on the node's branch.
 	OnForeignCommit func(*verify.CommitProof)
-	Scrub           ScrubSchedule
-	Logger          *slog.Logger
+	// ReferenceLogs, which may be nil, supplies the shards that the writer archives.
+	ReferenceLogs ReferenceLogs
+	Scrub         ScrubSchedule
+	Logger        *slog.Logger
 }
 
 // Archiver prunes a store against an archive, which the nodes of a firm share. That of the writer also adds to the archive,
@@ -88,6 +90,8 @@ type Archiver struct {
 	authenticSnapshots map[SnapshotInfo]bool
 	// unreadableSnapshots has the heights of the listed snapshots that were unreadable at their last check.
 	unreadableSnapshots map[types.Height]bool
+	// shardCounts has the number of archived shards of each log, once that is known.
+	shardCounts map[referencelog.ID]int64
 
 	problems segmentProblems
 	// savedProblems is the content of the file damageFileName.
@@ -106,7 +110,7 @@ type Archiver struct {
 func NewArchiver(config ArchiverConfig) *Archiver {
 	a := &Archiver{
 		ArchiverConfig: config, chainID: config.Genesis.GetChainID(), isWriter: config.Settings.IsWrittenBy(config.NodeName),
-		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{},
+		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{}, shardCounts: map[referencelog.ID]int64{},
 	}
 	a.archiver = a
 	a.loadProblems()
@@ -199,7 +203,7 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 		return false, err
 	}
 	// A step that has failed waits for the next call, and holds up no other.
-	steps := []func(context.Context) (bool, error){archiveSnapshot, a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
+	steps := []func(context.Context) (bool, error){archiveSnapshot, a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment, a.archiveNextShards}
 	if !a.isWriter {
 		steps = []func(context.Context) (bool, error){a.repairNextSegment, a.pruneNextSegment}
 	}
@@ -241,6 +245,7 @@ func (a *Archiver) refreshManifest(ctx context.Context) error {
 // another chain or version is an error for the operator.
 func (a *Archiver) loadManifest(ctx context.Context) error {
 	a.isBranchChecked = false
+	clear(a.shardCounts)
 	manifest, err := a.readOwnManifest(ctx, a.chainID)
 	isRebuilt, mode := false, WriteMode(!errors.Is(err, errMissingObject))
 	if errors.Is(err, errDamagedManifest) {
@@ -349,16 +354,7 @@ func (a *Archiver) writeManifest(ctx context.Context, mode WriteMode, manifest M
 }
 
 func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash types.Hash, err error) {
-	err = ensureObject(genesisName, func() error {
-		return a.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, a.Bucket, a.chainID) })
-	}, func(mode WriteMode) error {
-		data, err := json.MarshalIndent(a.Genesis, "", "  ")
-		if err != nil {
-			return err
-		}
-		return writeSmallObject(ctx, a.getGuardedBucket(), genesisName, mode, append(data, '\n'))
-	})
-	if err != nil {
+	if err := ensureGenesisObject(ctx, a.Source, a.getGuardedBucket()); err != nil {
 		return types.Hash{}, err
 	}
 	err = ensureObject(accountsName, func() error {

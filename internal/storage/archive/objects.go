@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -155,4 +156,17 @@ func addEpochProofsUpTo(ctx context.Context, bucket Bucket, lightClient *verify.
 		}
 	}
 	return nil
+}
+
+// ensureGenesisObject reads through source and writes through bucket.
+func ensureGenesisObject(ctx context.Context, source Source, bucket Bucket) error {
+	return ensureObject(genesisName, func() error {
+		return source.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, source.Bucket, source.Genesis.GetChainID()) })
+	}, func(mode WriteMode) error {
+		data, err := json.MarshalIndent(source.Genesis, "", "  ")
+		if err != nil {
+			return err
+		}
+		return writeSmallObject(ctx, bucket, genesisName, mode, append(data, '\n'))
+	})
 }

@@ -102,7 +102,7 @@ func (a *Archiver) scrubDueSegments(ctx context.Context) error {
 	return nil
 }
 
-// scrubSegment checks the segment with its epoch proofs and snapshots.
+// scrubSegment checks the segment with its epoch proofs and snapshots, and some shards.
 func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteCount int64, err error) {
 	if err := a.checkArchivedSegment(ctx, heights); err != nil {
 		return 0, err
@@ -112,6 +112,10 @@ func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteC
 		if heights.Contains(info.Height) {
 			byteCount += getObjectSize(ctx, a.Bucket, getSnapshotName(info.Height))
 		}
+	}
+	shardBytes, err := a.scrubShards(ctx, byteCount)
+	if byteCount += shardBytes; err != nil {
+		return byteCount, err
 	}
 	manifest := *a.manifest
 	if manifest.Snapshots, err = a.checkSnapshots(ctx, heights); err != nil || len(manifest.Snapshots) == len(a.manifest.Snapshots) {

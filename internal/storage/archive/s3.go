@@ -42,9 +42,10 @@ func openS3Bucket(settings Settings, transport http.RoundTripper) (Bucket, error
 	if err != nil {
 		return nil, err
 	}
-	accessKey, secretKey := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	prefix := settings.EnvironmentPrefix
+	accessKey, secretKey := os.Getenv(prefix+"AWS_ACCESS_KEY_ID"), os.Getenv(prefix+"AWS_SECRET_ACCESS_KEY")
 	if accessKey == "" || secretKey == "" {
-		return nil, fmt.Errorf("archive %s needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", settings.Location)
+		return nil, fmt.Errorf("archive %s needs the environment variables %sAWS_ACCESS_KEY_ID and %[2]sAWS_SECRET_ACCESS_KEY", settings.Location, prefix)
 	}
 	isSecure := endpoint.Scheme == "https"
 	if transport == nil {
@@ -55,7 +56,7 @@ func openS3Bucket(settings Settings, transport http.RoundTripper) (Bucket, error
 	// With fixed keys and a fixed region the client looks neither up, so it never contacts an instance
 	// metadata service.
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
+		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv(prefix+"AWS_SESSION_TOKEN")),
 		Secure: isSecure, Region: cmp.Or(settings.S3Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
 		MaxRetries: s3AttemptCount, Transport: progressTransport{transport},
 	})
@@ -64,8 +65,8 @@ func openS3Bucket(settings Settings, transport http.RoundTripper) (Bucket, error
 	}
 	// The client otherwise replaces every Amazon endpoint by its dual-stack variant.
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Hostname(), ".dualstack."))
-	bucketName, prefix, _ := strings.Cut(strings.TrimPrefix(settings.Location, S3Scheme), "/")
-	return &s3Bucket{client: minio.Core{Client: client}, name: bucketName, prefix: prefix}, nil
+	bucketName, keyPrefix, _ := strings.Cut(strings.TrimPrefix(settings.Location, S3Scheme), "/")
+	return &s3Bucket{client: minio.Core{Client: client}, name: bucketName, prefix: keyPrefix}, nil
 }
 
 type s3Bucket struct {

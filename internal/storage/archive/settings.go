@@ -27,6 +27,8 @@ type Settings struct {
 	SnapshotIntervalHeights uint64   `toml:"snapshot_interval_heights" comment:"Least number of heights between archived snapshots, besides those of day_ends."`
 	DayEnds                 []string `toml:"day_ends" comment:"Times of day, as HH:MM in UTC, before which the last snapshot is archived, so that a balance of that time is proven in seconds."`
 	RetainHeights           int64    `toml:"retain_heights" comment:"Recent heights that stay on the local disk once archived. 0 deletes nothing. -1 is 1209600 with an S3 service on another machine, and otherwise 0."`
+	// EnvironmentPrefix precedes the names of the environment variables with the S3 keys.
+	EnvironmentPrefix string `toml:"-"`
 }
 
 // NewDefaultSettings returns settings that archive nothing until they have a Location.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -118,7 +121,8 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err := v.loadFirstState(ctx); err != nil {
 		return v.report, err
 	}
-	if err := v.replayFrames(ctx); err != nil {
+	v.shardChecks.SetLimit(maxPendingFrames)
+	if err := cmp.Or(v.replayFrames(ctx), v.shardChecks.Wait()); err != nil {
 		return v.report, err
 	}
 	view := v.state.GetView()
@@ -132,10 +136,11 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 
 type verifier struct {
 	*openArchive
-	options    VerifyOptions
-	signatures *signatures.Verifier
-	state      *chain.State
-	report     Report
+	options     VerifyOptions
+	signatures  *signatures.Verifier
+	state       *chain.State
+	report      Report
+	shardChecks errgroup.Group
 }
 
 func (v *verifier) loadFirstState(ctx context.Context) (err error) {
@@ -273,6 +278,7 @@ func (v *verifier) checkSignatures(archived *entry) (*types.Block, error) {
 func (v *verifier) executeHeight(ctx context.Context, segment store.Range, committed *store.Committed) error {
 	height := committed.GetHeight()
 	v.state.AdoptCommittedProtocol(committed.NextContext)
+	digests, _ := v.state.GetReferenceDigests()
 	result, err := v.state.ExecuteBlock(committed.Block)
 	if err == nil && (result.NextView.Context != committed.NextContext || !hasCertifiedResults(committed)) {
 		err = errors.New("execution gives another state or other results than the archive holds")
@@ -280,6 +286,7 @@ func (v *verifier) executeHeight(ctx context.Context, segment store.Range, commi
 	if err != nil {
 		return newSegmentError(segment, height, newInvalidError(err))
 	}
+	v.checkSealedShards(context.WithoutCancel(ctx), digests, result)
 	v.state.Commit(result)
 	if v.hasInvalidEvidence(committed.Block) {
 		v.report.InvalidEvidenceHeights = append(v.report.InvalidEvidenceHeights, height)

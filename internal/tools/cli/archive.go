@@ -24,8 +24,8 @@ import (
 const archiveProgressInterval = 5 * time.Second
 
 func newArchiveCommand() *cobra.Command {
-	return newCommandGroup("archive", "Verify an archive of the history, or rebuild a node from one",
-		newArchiveVerifyCommand(), newArchiveRestoreCommand())
+	return newCommandGroup("archive", "Verify or repair an archive of the history, or rebuild a node from one",
+		newArchiveVerifyCommand(), newArchiveRepairCommand(), newArchiveRestoreCommand())
 }
 
 func openArchiveSource(settings archive.Settings, genesisPath string) (archive.Source, error) {

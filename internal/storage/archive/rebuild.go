@@ -1,0 +1,294 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/prefetch"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// minRebuildDepth heights are read ahead even with few cores, so that the requests overlap.
+const minRebuildDepth = 8
+
+// RebuildReport describes a Rebuild. After an error it covers the segments before it.
+type RebuildReport struct {
+	// The heights up to LastHeight are verified in the archive, of those up to TargetHeight.
+	LastHeight    types.Height `json:"last_height"`
+	TargetHeight  types.Height `json:"target_height"`
+	LastBlockHash types.Hash   `json:"last_block_hash"`
+	// IntactSegmentCount segments were kept, and WrittenSegmentCount were missing or damaged.
+	IntactSegmentCount  int `json:"intact_segment_count"`
+	WrittenSegmentCount int `json:"written_segment_count"`
+	SnapshotCount       int `json:"snapshot_count"`
+}
+
+// rebuilder is one run of Rebuild. All archives share the light client of target.
+type rebuilder struct {
+	target  *openArchive
+	sources []*openArchive
+	logger  *slog.Logger
+	report  RebuildReport
+	// nextContext follows report.LastHeight, or is nil before the first segment.
+	nextContext *types.Context
+}
+
+// Rebuild writes the missing and damaged objects of target from sources, which are other archives of its chain, with any segment
+// length. It authenticates each height before it writes it, reads every object back, and keeps the valid ones, so calling it
+// again continues. It writes the genesis and the manifest last, so the writer of a lost archive waits until that is complete.
+func Rebuild(ctx context.Context, target Source, sources []Source, logger *slog.Logger, reportProgress func(RebuildReport)) (RebuildReport, error) {
+	r := &rebuilder{logger: logger}
+	if err := r.openArchives(ctx, target, sources); err != nil {
+		return r.report, err
+	}
+	for r.report.LastHeight < r.report.TargetHeight {
+		if err := r.rebuildSegment(ctx, r.target.manifest.getSegmentRange(r.report.LastHeight+1)); err != nil {
+			return r.report, err
+		}
+		reportProgress(r.report)
+	}
+	if err := r.rebuildSnapshots(ctx); err != nil {
+		return r.report, err
+	}
+	return r.report, r.rebuildRoot(ctx)
+}
+
+func (r *rebuilder) openArchives(ctx context.Context, target Source, sources []Source) (err error) {
+	if r.target, err = target.openArchive(ctx); isManifestLost(err) {
+		r.target.manifest = &Manifest{Version: formatVersion, ChainID: target.Genesis.GetChainID()}
+		err = errors.Join(r.checkChain(ctx), addListedObjects(ctx, target, r.target.manifest))
+	}
+	if err != nil {
+		return fmt.Errorf("the archive to repair: %w", err)
+	}
+	manifest := r.target.manifest
+	var errs []error
+	for index, source := range sources {
+		opened, err := source.openArchive(ctx)
+		if err != nil {
+			r.logger.Warn("skipping a source", "number", index+1, "error", err)
+			errs = append(errs, err)
+			continue
+		}
+		if manifest.SegmentHeights == 0 {
+			manifest.SegmentHeights = opened.manifest.SegmentHeights
+		}
+		opened.lightClient, r.sources = r.target.lightClient, append(r.sources, opened)
+		manifest.LastHeight = max(manifest.LastHeight, manifest.getSegmentRange(opened.manifest.LastHeight+1).First-1)
+	}
+	if r.report.TargetHeight = manifest.LastHeight; len(r.sources) == 0 {
+		return fmt.Errorf("no source is usable: %w", errors.Join(errs...))
+	}
+	return nil
+}
+
+// checkChain fails if a target without a manifest has the intact genesis of another chain, whose objects would all look damaged.
+func (r *rebuilder) checkChain(ctx context.Context) error {
+	data, err := readSmallObject(ctx, r.target.Bucket, genesisName)
+	if err != nil {
+		if errors.Is(err, ErrInvalid) {
+			return nil
+		}
+		return err
+	}
+	if genesis, err := types.DecodeGenesis(data); err == nil && genesis.GetChainID() != r.target.manifest.ChainID {
+		return fmt.Errorf("its %s is of chain %s, expected %s; if that object is only damaged, move it aside", genesisName, genesis.GetChainID(), r.target.manifest.ChainID)
+	}
+	return nil
+}
+
+// copyObject ensures that check accepts the object of the target. It copies that of the first source of which check accepts it.
+func (r *rebuilder) copyObject(ctx context.Context, name string, check func(Bucket) error) error {
+	return ensureObject(name, func() error {
+		return r.target.checkObject(ctx, name, func() error { return check(r.target.Bucket) })
+	}, func(mode WriteMode) (err error) {
+		for _, source := range r.sources {
+			if err = check(source.Bucket); err != nil {
+				continue
+			}
+			return r.target.Bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
+				object, err := openObject(ctx, source.Bucket, name)
+				if err != nil {
+					return err
+				}
+				defer object.Close()
+				_, err = io.CopyBuffer(struct{ io.Writer }{writer}, object.SectionReader, make([]byte, min(object.Size()+1, streamBufferBytes)))
+				return err
+			})
+		}
+		return fmt.Errorf("no source has it: %w", err)
+	})
+}
+
+func (r *rebuilder) rebuildSegment(ctx context.Context, heights store.Range) error {
+	length := r.target.Genesis.Parameters.EpochLength
+	for epoch := r.target.lightClient.GetLastEpoch(); length.GetCutoffHeight(epoch) <= heights.Last; epoch++ {
+		err := r.copyObject(ctx, getEpochProofName(epoch), func(bucket Bucket) error { return addEpochProof(ctx, bucket, r.target.lightClient, length, epoch) })
+		if err != nil {
+			return err
+		}
+	}
+	name, isWritten := getSegmentName(heights), false
+	var last *entry
+	err := ensureObject(name, func() error {
+		return r.target.checkObject(ctx, name, func() (err error) {
+			last, err = r.checkSegment(ctx, heights)
+			return err
+		})
+	}, func(mode WriteMode) error {
+		isWritten = true
+		readNext, stop := iter.Pull2(r.readEntries(ctx, append(slices.Clip(r.sources), r.target), heights))
+		defer stop()
+		return r.target.Bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
+			return writeSegment(writer, heights, func(types.Height) (*entry, error) {
+				archived, err, _ := readNext()
+				return archived, err
+			})
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if r.report.LastHeight, r.report.LastBlockHash, r.nextContext = heights.Last, last.NextContext.ParentHash, new(last.NextContext); isWritten {
+		r.report.WrittenSegmentCount++
+	} else {
+		r.report.IntactSegmentCount++
+	}
+	return nil
+}
+
+// checkSegment returns the last entry of a segment of the target that is authentic and continues the earlier ones.
+func (r *rebuilder) checkSegment(ctx context.Context, heights store.Range) (last *entry, err error) {
+	segment, err := openSegment(ctx, r.target.Bucket, heights)
+	if err != nil {
+		return nil, err
+	}
+	defer segment.Close()
+	for last, err = range r.readEntries(ctx, []*openArchive{r.target}, heights) {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return last, segment.checkOutline(r.target.lightClient, &last.Header)
+}
+
+// readEntries yields the authenticated entries of heights, each from any of archives. It fails at one that does not follow
+// the height before it.
+func (r *rebuilder) readEntries(ctx context.Context, archives []*openArchive, heights store.Range) iter.Seq2[*entry, error] {
+	var readers []*Reader
+	for _, opened := range archives {
+		readers = append(readers, opened.newReader(ctx))
+	}
+	var preferredIndex atomic.Int64
+	readEntry := func(_ context.Context, offset int) (found *entry, err error) {
+		firstIndex := int(preferredIndex.Load())
+		for attempt := range readers {
+			index := (firstIndex + attempt) % len(readers)
+			readErr := readers[index].readAndCheckEntry(heights.First+types.Height(offset), func(archived *entry) (err error) {
+				found = archived
+				_, err = archived.verifyContent(r.target.lightClient)
+				return err
+			})
+			if err = errors.Join(err, readErr); readErr == nil {
+				preferredIndex.Store(int64(index))
+				return found, nil
+			}
+		}
+		return nil, err
+	}
+	return func(yield func(*entry, error) bool) {
+		expected := r.nextContext
+		for archived, err := range prefetch.ReadInOrder(ctx, int(heights.Last-heights.First+1), max(minRebuildDepth, 2*runtime.GOMAXPROCS(0)), readEntry) {
+			if err == nil && expected != nil && archived.Header.Context != *expected {
+				err = fmt.Errorf("block %d is certified, but does not follow the block before it: the archives hold two branches", archived.GetHeight())
+			}
+			if !yield(archived, err) || err != nil {
+				return
+			}
+			expected = &archived.NextContext
+		}
+	}
+}
+
+// rebuildSnapshots keeps the valid snapshots of the target, and adds those of the first source that has any valid one.
+func (r *rebuilder) rebuildSnapshots(ctx context.Context) error {
+	hashes := map[types.Height]types.Hash{}
+	for index, opened := range append([]*openArchive{r.target}, r.sources...) {
+		validCount := 0
+		for _, info := range opened.manifest.Snapshots {
+			if info.Height > r.report.LastHeight {
+				continue
+			}
+			if hashes[info.Height].IsZero() {
+				hash, err := r.copySnapshot(ctx, info.Height)
+				if errors.Is(err, ErrInvalid) { // The blocks give its state again.
+					r.logger.Warn("leaving out a snapshot", "error", err)
+					continue
+				} else if err != nil {
+					return err
+				}
+				hashes[info.Height] = hash
+			}
+			validCount++
+		}
+		if index > 0 && validCount > 0 {
+			break
+		}
+	}
+	manifest := r.target.manifest
+	manifest.Snapshots = slices.DeleteFunc(manifest.Snapshots, func(info SnapshotInfo) bool { return info.Height <= r.report.LastHeight })
+	for height, hash := range hashes {
+		manifest.Snapshots = append(manifest.Snapshots, SnapshotInfo{Height: height, ObjectHash: hash})
+	}
+	slices.SortFunc(manifest.Snapshots, func(left, right SnapshotInfo) int { return int(left.Height) - int(right.Height) })
+	r.report.SnapshotCount = len(hashes)
+	return nil
+}
+
+func (r *rebuilder) copySnapshot(ctx context.Context, height types.Height) (hash types.Hash, err error) {
+	commit, err := r.target.newReader(ctx).ReadCommit(height)
+	if err != nil {
+		return hash, err
+	}
+	err = r.copyObject(ctx, getSnapshotName(height), func(bucket Bucket) (err error) {
+		_, hash, err = readSnapshot(ctx, bucket, r.target.Genesis, r.target.Scheme, SnapshotInfo{Height: height}, commit.NextContext)
+		return err
+	})
+	return hash, err
+}
+
+// rebuildRoot writes the accounts file, the genesis and the manifest.
+func (r *rebuilder) rebuildRoot(ctx context.Context) error {
+	bucket, manifest := r.target.Bucket, r.target.manifest
+	err := r.copyObject(ctx, accountsName, func(bucket Bucket) (err error) {
+		manifest.AccountsObjectHash, err = copyAccountsFile(ctx, bucket, r.target.Genesis, types.Hash{}, io.Discard)
+		return err
+	})
+	if err == nil {
+		err = ensureGenesisObject(ctx, r.target.Source, bucket)
+	}
+	if err != nil {
+		return err
+	}
+	current, err := ReadManifest(ctx, bucket, manifest.ChainID)
+	if err == nil && current.LastHeight >= manifest.LastHeight && current.SegmentHeights == manifest.SegmentHeights { // The writer has gone on.
+		later := slices.DeleteFunc(current.Snapshots, func(info SnapshotInfo) bool { return info.Height <= manifest.LastHeight })
+		manifest.Snapshots, manifest.LastHeight = append(manifest.Snapshots[:r.report.SnapshotCount], later...), current.LastHeight
+	} else if err == nil && !manifest.extends(current) {
+		return fmt.Errorf("a node has started another archive there, with segment_heights %d; run this again", current.SegmentHeights)
+	} else if err != nil && !isManifestLost(err) {
+		return err
+	}
+	if current != nil && current.Checksum == manifest.computeChecksum() {
+		return nil
+	}
+	return writeManifest(ctx, bucket, ReplaceObject, *manifest)
+}

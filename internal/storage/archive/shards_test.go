@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// memoryLogs holds reference logs, of which the legacy ones are final.
+type memoryLogs map[referencelog.ID][]byte
+
+func (m memoryLogs) ListLogs() (logs []referencetable.LogStatus) {
+	for id, data := range m {
+		logs = append(logs, referencetable.LogStatus{Log: id, Length: int64(len(data)), IsFinal: id.IsLegacy})
+	}
+	return logs
+}
+
+func (m memoryLogs) ReadShard(id referencelog.ID, start, end int64) ([]byte, error) {
+	return m[id][start:end], nil
+}
+
+func (n *testNode) requireShards(id referencelog.ID, expected []byte) {
+	n.t.Helper()
+	var stored []byte
+	for index := int64(0); ; index++ {
+		shard, err := n.getSource().ReadShard(n.t.Context(), id, index)
+		if stored = append(stored, shard...); errors.Is(err, ErrInvalid) {
+			break
+		}
+		requireNoError(n.t, err)
+	}
+	if !bytes.Equal(stored, expected) {
+		n.t.Fatalf("the shards of log %s have %d bytes, which differ from the expected %d", id, len(stored), len(expected))
+	}
+}
+
+func TestWriterArchivesAndRepairsTheSealedShards(t *testing.T) {
+	const shardSize = referencelog.ShardSize
+	current, legacy, content := referencelog.ID{Firm: 3}, referencelog.ID{Firm: 3, IsLegacy: true}, bytes.Repeat([]byte("1234567"), shardSize/2)
+	logs := memoryLogs{current: content[:shardSize+5], legacy: content[1 : shardSize+9], {Firm: 4}: content[:shardSize-1]}
+	n := createArchivedNode(t, nil)
+	n.archiver.ReferenceLogs = logs
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	n.requireShards(current, content[:shardSize])
+	n.requireShards(legacy, logs[legacy])
+	n.requireShards(referencelog.ID{Firm: 4}, nil)
+
+	n, logs[current] = n.cloneNode(), content
+	n.archiver.ReferenceLogs, n.archiver.Scrub = logs, ScrubSchedule{BytesPerSecond: 1 << 30, PassInterval: time.Second}
+	requireNoError(t, errors.Join(n.fileSystem.CorruptByte("archive/"+getShardName(current, 0), 99), n.fileSystem.Remove("archive/"+getShardName(legacy, 0))))
+	n.runFor(t, 40*time.Second) // Over 100 draws among 5 shards miss a given one with a chance of 2e-10.
+	n.requireShards(current, content[:3*shardSize])
+	n.requireShards(legacy, logs[legacy])
+}
+
+func TestVerifyComparesTheShardsWithTheBlocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a shard needs 117,000 transfers")
+	}
+	generated := &testChain{Generator: historygen.New(historygen.Options{Parameters: types.NewDefaultParameters()}), heights: []*historygen.Height{nil}}
+	id, logs, digest := referencelog.ID{}, memoryLogs{}, referencelog.Digest{}
+	for extraCount := 0; extraCount < 2; {
+		var batches []*types.Batch
+		for len(batches) < 8 && digest.Length <= referencelog.ShardSize {
+			if batch := generated.GenerateBatches(1, 2000)[0]; batch.Signers[0].Firm == id.Firm {
+				batches = append(batches, batch)
+			}
+		}
+		if len(batches) == 0 {
+			extraCount++
+		}
+		height := generated.CommitBatches(batches...)
+		entries, _ := height.Result.GetReferenceChanges()
+		logs[id], digest = digest.AppendEntries(logs[id], id, height.GetHeight(), entries.GetEntries(id.Firm))
+		generated.heights = append(generated.heights, height)
+	}
+	n := generated.openNode(t, crashfs.New(), nil, Settings{SegmentHeights: 1}).appendHeights(types.Height(len(generated.heights) - 1))
+	n.archiver.ReferenceLogs = logs
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	n.requireShards(id, logs[id][:referencelog.ShardSize])
+	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
+
+	forged, _ := referencelog.Digest{}.AppendEntries(nil, id, 1, make([]referencelog.Entry, referencelog.ShardSize/referencelog.EntrySize))
+	requireNoError(t, writeSmallObject(t.Context(), n.bucket, getShardName(id, 0), ReplaceObject, forged[:referencelog.ShardSize]))
+	_, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
+	requireInvalidHeight(t, err, types.Height(len(generated.heights)-3))
+}
