@@ -82,6 +82,8 @@ type Archiver struct {
 	isBranchChecked    bool
 	throttle           throttle
 	scrub              scrubState
+	lag                lagState
+	stall              atomic.Pointer[error]
 	lastRepairedHeight types.Height
 	// missingHeights has not changed since backfillTime.
 	missingHeights store.RangeSet
@@ -146,6 +148,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	for archiveRetry, scrubRetry := new(retryState), new(retryState); ; {
 		a.runTaskIfDue(ctx, a.ArchiveAndPrune, archiveRetry)
 		a.runTaskIfDue(ctx, a.scrubDueSegments, scrubRetry)
+		a.updateStall()
 		if wait.ForDelay(ctx, checkInterval) != nil {
 			return
 		}
@@ -210,6 +213,7 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
 		a.updatePrunableHeight()
+		a.updateStall()
 		steps = slices.DeleteFunc(steps, func(runStep func(context.Context) (bool, error)) bool {
 			if a.isManifestStale {
 				return true
@@ -556,7 +560,10 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, 
 	if err := a.collectConfirms(ctx, heights); err != nil {
 		return err
 	}
-	source := &segmentSource{Archiver: a}
+	source := &segmentSource{Archiver: a, lastHeight: heights.Last, fetches: map[types.Height]chan *entry{}}
+	defer source.fetchGroup.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if source.previous, err = openSegment(ctx, a.Bucket, heights); err == nil {
 		defer source.previous.Close()
 	} else if !errors.Is(err, ErrInvalid) && !isReadError(err) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,10 +41,9 @@ func getSegmentPath(heights store.Range) string { return "archive/" + getSegment
 
 // connectPeers lets the archiver fetch from each of chains in turn.
 func (n *testNode) connectPeers(chains ...*testChain) *testNode {
-	callCount := 0
+	var callCount atomic.Int64
 	n.archiver.FetchBlock = func(_ context.Context, height types.Height) (*store.Committed, error) {
-		callCount++
-		return &chains[callCount%len(chains)].heights[height].Committed, nil
+		return &chains[int(callCount.Add(1))%len(chains)].heights[height].Committed, nil
 	}
 	return n
 }

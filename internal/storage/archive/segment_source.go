@@ -4,14 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// fetchTimeout bounds the search for a peer that has a height.
-const fetchTimeout = 15 * time.Second
+const (
+	// fetchTimeout bounds the search for a peer that has a height.
+	fetchTimeout = 15 * time.Second
+	// fetchDepth heights are fetched at once for a segment that has no other source.
+	fetchDepth = 8
+)
 
 // segmentSource supplies the heights of a segment that is being written: from the log, else from the intact frames of the
 // object that it replaces, else from peers.
@@ -24,6 +29,10 @@ type segmentSource struct {
 	frame    store.Range
 	// entries is nil if frame is unreadable.
 	entries []*entry
+	// lastHeight ends the segment, and fetches has the first attempts that run ahead.
+	lastHeight types.Height
+	fetches    map[types.Height]chan *entry
+	fetchGroup sync.WaitGroup
 }
 
 func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*entry, error) {
@@ -45,6 +54,9 @@ func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*en
 	if s.FetchBlock == nil {
 		return nil, err
 	}
+	if archived = s.fetchAhead(ctx, height); archived != nil {
+		return archived, nil
+	}
 	for deadline := time.Now().Add(fetchTimeout); ; {
 		if archived, err = s.fetchEntry(ctx, height); err == nil {
 			return archived, nil
@@ -53,6 +65,28 @@ func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*en
 			return nil, fmt.Errorf("height %d is not in the log, and no peer has supplied it: %w", height, err)
 		}
 	}
+}
+
+// fetchAhead returns the result of one attempt for height, or nil, and starts those of the next heights that the log lacks.
+func (s *segmentSource) fetchAhead(ctx context.Context, height types.Height) *entry {
+	if s.previous != nil {
+		return nil
+	}
+	stored := s.Store.GetRanges()
+	for next := height; next <= min(height+fetchDepth-1, s.lastHeight); next++ {
+		if s.fetches[next] == nil && (next == height || !stored.Contains(next)) {
+			result := make(chan *entry, 1)
+			s.fetches[next] = result
+			s.fetchGroup.Go(func() {
+				if archived, err := s.fetchEntry(ctx, next); err == nil {
+					result <- archived
+				}
+				close(result)
+			})
+		}
+	}
+	defer delete(s.fetches, height)
+	return <-s.fetches[height]
 }
 
 func (s *segmentSource) findPreviousEntry(height types.Height) *entry {

@@ -113,6 +113,23 @@ func TestReadOnlyNodeNeitherScrubsNorOverlooksALostArchive(t *testing.T) {
 	reader.requireLostHeights(store.Range{First: 1, Last: testPrunedHeight})
 }
 
+func TestReadOnlyNodeReportsAWriterThatAddsNothing(t *testing.T) {
+	writer := getTestChain().openNode(t, crashfs.New(), nil, testSettings)
+	requireNoError(t, writer.appendHeights(16).archiver.ArchiveAndPrune(t.Context()))
+	reader, _ := writer.openReadOnlyNode(t, writer)
+	if reader.appendHeights(30).runFor(t, 5*time.Minute); reader.archiver.GetStall() != nil || reader.archiver.GetFailureCount() != 0 {
+		t.Fatalf("with one segment due the stall is %v after %d failures", reader.archiver.GetStall(), reader.archiver.GetFailureCount())
+	}
+	reader, _ = writer.openReadOnlyNode(t, writer)
+	if reader.appendHeights(testTip).runFor(t, 5*time.Minute); reader.archiver.GetStall() == nil || reader.archiver.GetFailureCount() != 5 {
+		t.Fatalf("with three segments due the stall is %v after %d failures", reader.archiver.GetStall(), reader.archiver.GetFailureCount())
+	}
+	requireNoError(t, writer.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()))
+	reader.archiver.manifestPollTime = time.Time{}
+	reader.runFor(t, time.Second)
+	requireNoError(t, reader.archiver.GetStall())
+}
+
 func TestNodePrunesNothingAgainstAnArchiveOfAnotherBranch(t *testing.T) {
 	other := getOtherBranch().openNode(t, crashfs.New(), nil, testSettings)
 	requireNoError(t, other.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()))

@@ -17,6 +17,8 @@ const (
 	maxCachedBlocks   = 4096
 	// maxConcurrentLoads bounds concurrent decoding, so that readers of old blocks cannot starve consensus.
 	maxConcurrentLoads = 2
+	// maxConcurrentArchiveLoads is higher, because those mostly wait for the network.
+	maxConcurrentArchiveLoads = 8
 	// A decoded row holds its transfer, a copy of its reference, its salt and two tree nodes.
 	decodedOutcomeBytes = 192
 	decodedBlockBytes   = 2048
@@ -83,7 +85,7 @@ type blockLoad struct {
 
 func newBlockLoader(store Store, maxBytes int) *blockLoader {
 	return &blockLoader{
-		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads), archiveSlots: make(chan struct{}, maxConcurrentLoads),
+		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads), archiveSlots: make(chan struct{}, maxConcurrentArchiveLoads),
 		partSlots: make(chan struct{}, maxConcurrentParts), archivedPartSlots: make(chan struct{}, maxConcurrentParts),
 		cache: newLRU[*Block](maxCachedBlocks + 1), loads: map[types.Height]*blockLoad{},
 	}
