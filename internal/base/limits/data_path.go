@@ -14,6 +14,10 @@ const (
 	OverdueAge = FirstCutDelay + 65*time.Millisecond
 	// MinEchoTimeout exceeds the time in which a bundle returns to its entry node down a tree.
 	MinEchoTimeout = MaxRelayDelay + 190*time.Millisecond
+	// SlowLinkPeriod is how long a root counts as having a slow uplink after its send queues have shown one.
+	SlowLinkPeriod = 2 * time.Second
+	// SlowLinkLead is the time that a proposer then gives the trees before it names a bundle.
+	SlowLinkLead = 250 * time.Millisecond
 	// MaxOvertime is how long a proposer that started late may continue after its block is due.
 	MaxOvertime = 200 * time.Millisecond
 	// OfferLead, plus two round trips, is the time in which an idle proposer pulls and verifies an offered bundle. A validator

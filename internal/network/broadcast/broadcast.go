@@ -68,8 +68,8 @@ type Service struct {
 	inbox    *inbox.Inbox
 	counters counters
 	listener Listener
-	// lateBytes is read off the loop.
-	lateBytes atomic.Int64
+	// lateBytes and slowUntil, which is the latest of the trees', are read off the loop.
+	lateBytes, slowUntil atomic.Int64
 
 	view     *schedule.View
 	round    types.Round
@@ -177,6 +177,9 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 
 func (s *Service) handleRecords(peer transport.PeerID, received *message) (err error) {
 	if s.view != nil {
+		if received.isSlow && s.isParent(peer, received.tree) {
+			s.markTreeSlow(received.tree)
+		}
 		s.handleBundles(peer, received.tree, received.bundles, true)
 		s.handleBundles(peer, received.tree, received.unverifiedBundles, false)
 		s.serveBundles(peer, received.requestedKeys)

@@ -27,6 +27,8 @@ const (
 	offerRecord
 	// unverifiedBundleRecord differs from a bundleRecord, which the root of its tree has verified.
 	unverifiedBundleRecord
+	// slowRecord has no content, and passes on the root's claim that its uplink is slow.
+	slowRecord
 )
 
 // Key identifies a bundle by its digest, which covers all its bytes. A slice is checked by its own hash, so no vote depends on a key.
@@ -157,16 +159,20 @@ type message struct {
 	partResponses []partResponse
 	// unverifiedBundles are relayed only because a slice names them.
 	unverifiedBundles [][]byte
+	isSlow            bool
 }
 
 func (m *message) encode() []byte {
-	size := 2
+	size := 3
 	for _, records := range [][][]byte{m.bundles, m.unverifiedBundles, m.signedParts} {
 		for _, record := range records {
 			size += 1 + binary.MaxVarintLen32 + len(record)
 		}
 	}
 	buffer := append(make([]byte, 0, size), messageVersion, byte(m.tree))
+	if m.isSlow {
+		buffer = append(buffer, slowRecord)
+	}
 	for _, bundle := range m.bundles {
 		buffer = codec.AppendBytes(append(buffer, bundleRecord), bundle)
 	}
@@ -217,6 +223,8 @@ func (m *message) readRecord(reader *codec.Reader) {
 	switch kind := reader.ReadUint8(); {
 	case kind == bundleRecord:
 		m.bundles = append(m.bundles, readBundle(reader))
+	case kind == slowRecord && !m.isSlow:
+		m.isSlow = true
 	case kind == unverifiedBundleRecord:
 		m.unverifiedBundles = append(m.unverifiedBundles, readBundle(reader))
 	case kind == signedPartRecord && len(m.signedParts) < maxStreamParts:

@@ -104,7 +104,7 @@ func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []tran
 			return
 		}
 		if delay > 0 {
-			delay = max(delay, min(s.puller.delay, maxFetchDelay))
+			delay = max(delay, min(s.puller.delay, s.getMaxFetchDelay()))
 		}
 		for _, hash := range hashes {
 			part := s.getPart(hash, streamKey{height, s.round})
@@ -265,7 +265,7 @@ func (s *Service) requestPart(part *partState) {
 func (s *Service) getRetryDelay(state *pull, holder transport.PeerID) time.Duration {
 	delay := s.puller.delay
 	if state.isFetched {
-		delay = min(delay, maxFetchDelay)
+		delay = min(delay, s.getMaxFetchDelay())
 	}
 	if delay += minPullDelay; state.attemptCount >= treeAttemptCount || s.config.Overlay.GetTopology().RootTrees != 0 {
 		roundTrip, _ := s.config.Network.GetRoundTrip(holder)

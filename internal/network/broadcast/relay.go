@@ -35,6 +35,8 @@ type treeState struct {
 	// invalidSource is the last parent below the root that has sent an invalid bundle, which this node found at invalidTime.
 	invalidSource transport.PeerID
 	invalidTime   time.Duration
+	// slowUntil is the end of the root's claim that its uplink is slow.
+	slowUntil time.Duration
 }
 
 // Relay sends bundles down tree, of which this node is a root. The caller has verified them.
@@ -61,8 +63,11 @@ func (s *Service) relayAsRoot(tree overlay.Tree, bundles []Bundle) {
 	if s.view == nil {
 		return
 	}
+	bundles = slices.DeleteFunc(bundles, func(bundle Bundle) bool { return s.isRelayExcused(tree, s.pool.entries[bundle.Key]) })
 	fresh := s.storeBundles(s.self, tree, bundles, true)
-	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) && !transport.IsCongested(s.config.Network, s.proposer, transport.Broadcast) {
+	if s.isTreeSlow(tree) {
+		s.trees[tree].isDue = true
+	} else if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) && !transport.IsCongested(s.config.Network, s.proposer, transport.Broadcast) {
 		s.sendBundles(s.proposer, fresh)
 	}
 	s.flushOutboxes()
@@ -210,7 +215,7 @@ func (s *Service) flushOutbox(tree overlay.Tree) {
 	}
 	if state.outboxBytes > 0 {
 		children := s.config.Overlay.GetTopology().Children[tree]
-		state.outbox.tree = tree
+		state.outbox.tree, state.outbox.isSlow = tree, s.isTreeSlow(tree)
 		s.sendMessage(&state.outbox, children...)
 		s.counters.relayedMessages.Add(uint64(len(children)))
 	}

@@ -36,7 +36,7 @@ func (t *treeState) clearSuspicion(key Key) {
 // tree. So a child can tell a parent that drops or delays from one that has a faulty parent itself.
 func (s *Service) relaySliceBundles(entries []*poolEntry) {
 	for _, held := range entries {
-		if tree := held.Key.GetTree(); !held.relayedTrees.Contains(tree) {
+		if tree := held.Key.GetTree(); !held.relayedTrees.Contains(tree) && !s.isRelayExcused(tree, held) {
 			s.queueBundle(tree, held, false)
 			s.trees[tree].isDue = true
 		}
@@ -50,7 +50,7 @@ func (s *Service) auditParents(keys []Key) {
 	for _, key := range keys {
 		tree, held := key.GetTree(), s.pool.entries[key]
 		state, parent := &s.trees[tree], topology.Parents[tree]
-		if held != nil && !held.receivedTrees.Contains(tree) && state.suspicion == nil && parent != (transport.PeerID{}) &&
+		if held != nil && !s.isRelayExcused(tree, held) && !held.receivedTrees.Contains(tree) && state.suspicion == nil && parent != (transport.PeerID{}) &&
 			held.arrivalTime >= topology.ParentTimes[tree]+minParentAge {
 			state.suspicion = &suspicion{parent: parent, key: key}
 			roundTrip, _ := s.config.Network.GetRoundTrip(s.proposer)

@@ -15,8 +15,6 @@ import (
 const (
 	// forwardInterval is the least time between two passes, whose bundles share messages.
 	forwardInterval = 5 * time.Millisecond
-	// A link is busy once its send queue has been occupied for busyQueueTime.
-	busyQueueTime = forwardInterval / 2
 )
 
 // forwarder is the state of the entry role.
@@ -29,6 +27,8 @@ type forwarder struct {
 	nextPassTime                  time.Duration
 	// echoTime is the smoothed time that a bundle takes to come back down its tree.
 	echoTime time.Duration
+	// directBudget limits the copies for proposers while the links are slow.
+	directBudget ratelimit.Bucket
 }
 
 // submissionQueue holds the submitted bundles of one share.
@@ -131,21 +131,13 @@ func (m *Mempool) scheduleForwarding() {
 	}
 }
 
-// areLinksBusy reports whether data for peers would wait in every send queue, which is not fair between firms. One free
-// link is enough to go on, because a faulty peer can stop reading.
-func (m *Mempool) areLinksBusy(peers []transport.PeerID, channel transport.Channel) bool {
-	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer transport.PeerID) bool {
-		return transport.GetQueueTime(m.config.Network, peer, channel) < busyQueueTime
-	})
-}
-
 // forwardBundles sends unsent bundles to the trees whose links are free, turnBytes of each share in turn.
 func (m *Mempool) forwardBundles() {
 	m.forwarder.isScheduled, m.forwarder.nextPassTime = false, m.getNow()+forwardInterval
 	topology := m.config.Overlay.GetTopology()
 	var freeTrees overlay.TreeSet
 	for tree, roots := range topology.Roots {
-		if !m.areLinksBusy(roots, transport.Mempool) {
+		if m.getUplinkQueueTime(roots, transport.Mempool) < busyQueueTime {
 			freeTrees.Add(overlay.Tree(tree))
 		}
 	}

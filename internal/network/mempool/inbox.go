@@ -86,8 +86,7 @@ type inbox struct {
 	firmBytes map[string]int
 	byteCount int
 
-	jobCount        int
-	isPollScheduled bool
+	jobCount int
 }
 
 func newInbox() inbox {

@@ -85,6 +85,7 @@ type Mempool struct {
 	store      store
 	inbox      inbox
 	forwarder  forwarder
+	pacer      pacer
 	draft      draft
 	meter      capacityMeter
 	audit      audit

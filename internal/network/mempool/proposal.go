@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -94,8 +95,12 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 	budget, maxCost := m.getBudget(), m.view.Parameters.MaxBlockWork
 	allowance := max(types.Work(request.BudgetFraction*float64(budget)), min(minBudget, budget))
 	equalShare := allowance / types.Work(m.config.Ledger.GetFirmCount())
+	lastTreeTime := m.getNow()
+	if m.config.Broadcast.AreLinksSlow() {
+		lastTreeTime -= limits.SlowLinkLead
+	}
 	for active := slices.Clone(m.store.shares); ; {
-		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil }); len(active) == 0 {
+		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil || owner.next.treeTime > lastTreeTime }); len(active) == 0 {
 			return
 		}
 		owner := slices.MinFunc(active, func(left, right *share) int {

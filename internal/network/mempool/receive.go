@@ -106,10 +106,11 @@ func (m *Mempool) startVerification() {
 		if isSelected == nil {
 			return
 		}
-		items := m.inbox.takeItems(jobBytesPerWork*int(max(m.getBudget(), minBudget)), isSelected)
+		items := m.inbox.takeItems(m.getJobBytes(), isSelected)
 		if len(items) == 0 {
 			return
 		}
+		m.pacer.addTakenItems(m.getNow(), items)
 		m.startJob(items, nil)
 	}
 }
@@ -135,23 +136,6 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 			return proposerIndex >= 0 && (candidate.source.kind == offerSource || m.store.unvisited.hasSpace(candidate.origin, lookahead))
 		}
 	}
-}
-
-// findBlockedTrees returns the trees whose links to this root's children are busy, and polls them.
-func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.TreeSet) {
-	for tree := range overlay.Tree(overlay.TreeCount) {
-		if topology.RootTrees.Contains(tree) && m.areLinksBusy(topology.Children[tree], transport.Broadcast) {
-			blocked.Add(tree)
-		}
-	}
-	if blocked != 0 && !m.inbox.isPollScheduled {
-		m.inbox.isPollScheduled = true
-		m.postLockedAfter(forwardInterval, func() {
-			m.inbox.isPollScheduled = false
-			m.startVerification()
-		})
-	}
-	return blocked
 }
 
 func (m *Mempool) postLockedAfter(delay time.Duration, task func()) {
@@ -245,6 +229,7 @@ func (m *Mempool) admitItems(items []*item, verdicts map[broadcast.Key]verdict) 
 				m.store.relayed.addEntry(stored)
 			}
 			stored.relayedTrees.Add(tree)
+			stored.treeTime = m.getNow()
 			relayed[tree] = append(relayed[tree], stored.getEncoded())
 		}
 	}
@@ -265,7 +250,7 @@ func (m *Mempool) storeItem(received *item, verified *types.Bundle) *entry {
 			return nil
 		}
 		stored = m.addEntry(verified, received.Key)
-		stored.arrival = received.arrival
+		stored.arrival, stored.treeTime = received.arrival, received.arrival.time
 		m.statistics.ReceivedBundles++
 	}
 	if stored != nil {

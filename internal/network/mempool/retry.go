@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -17,6 +18,9 @@ const (
 	maxBackoffCount = 4
 	// The oldest maxOverdueBytes of a share are sent to the proposers directly, if they are overdue.
 	maxOverdueBytes = 64 << 10
+	// While the links are slow, a node sends proposers directBytesPerSecond, in bursts of directBurst and one bundle.
+	directBytesPerSecond = 4 << 10
+	directBurst          = 4 * time.Second
 	// A backlog has at least minBacklogBytes, and has waited for minBacklogIntervals.
 	minBacklogBytes, minBacklogIntervals = maxOverdueBytes, 2
 )
@@ -47,6 +51,7 @@ func (m *Mempool) handleEcho(own *entry) {
 	if m.addToShare(own); state.attemptCount == 0 || state.echo.height > 0 {
 		return
 	}
+	own.treeTime = m.getNow()
 	if state.echo = m.getTimestamp(); queue.inFlight[state.tree].getFront() == own {
 		queue.progressTimes[state.tree] = state.echo.time
 	}
@@ -131,14 +136,24 @@ func (m *Mempool) sendOverdueBundles() {
 		}
 		var bundles []broadcast.Bundle
 		for _, pending := range overdue {
-			if state := pending.submission; proposer == m.config.Self {
+			state := pending.submission
+			if slices.Contains(state.proposers, proposer) || !m.admitDirectCopy(pending) {
+				continue
+			}
+			if state.proposers = append(state.proposers, proposer); proposer == m.config.Self {
 				m.addToShare(pending)
-			} else if !slices.Contains(state.proposers, proposer) {
-				state.proposers, bundles = append(state.proposers, proposer), append(bundles, pending.getEncoded())
+			} else {
+				bundles = append(bundles, pending.getEncoded())
 			}
 		}
 		m.sendBundles(noTree, bundles, proposer)
 	}
+}
+
+// admitDirectCopy rations the copies while the links are slow. A block that takes one makes every validator pull it.
+func (m *Mempool) admitDirectCopy(pending *entry) bool {
+	return !m.config.Broadcast.AreLinksSlow() ||
+		m.forwarder.directBudget.TrySpend(m.getNow(), ratelimit.GetCost(len(pending.Bytes), directBytesPerSecond), directBurst)
 }
 
 func (m *Mempool) listOverdueSubmissions() (overdue []*entry) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -20,6 +21,8 @@ type entry struct {
 	// cost is under the parameters at arrival.
 	cost    types.Work
 	arrival timestamp
+	// treeTime is when this node relayed the bundle as a root or got its echo, and otherwise its arrival.
+	treeTime time.Duration
 
 	// shareLink is set once a block may take the bundle, and expiryLink while it is only a peer's.
 	shareLink, expiryLink listLink

@@ -124,6 +124,12 @@ func (o *Overlay) IsAtSite(peer transport.PeerID) bool {
 	return isConnected && roundTrip <= o.GetTopology().SiteRoundTrip
 }
 
+// IsOnMachine reports whether peer is linked, and so near that its link does not use this machine's uplink.
+func (o *Overlay) IsOnMachine(peer transport.PeerID) bool {
+	roundTrip, isConnected := o.config.Network.GetRoundTrip(peer)
+	return isConnected && roundTrip <= machineRoundTrip
+}
+
 // SetView follows the validator set, and who is absent or convicted.
 func (o *Overlay) SetView(view *schedule.View) {
 	o.config.Loop.Post(func() {

@@ -1,0 +1,44 @@
+package broadcast
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+)
+
+// ReportSlowUplink says that this root has more bundles than its uplink carries. For limits.SlowLinkPeriod it then holds
+// no bundle in an outbox, gives the proposer no earlier copy, and tells its trees. See journal/slow-links.md.
+func (s *Service) ReportSlowUplink() {
+	s.config.Loop.Post(func() {
+		for tree := range overlay.Tree(overlay.TreeCount) {
+			if s.config.Overlay.GetTopology().RootTrees.Contains(tree) {
+				s.markTreeSlow(tree)
+			}
+		}
+	})
+}
+
+func (s *Service) markTreeSlow(tree overlay.Tree) {
+	s.trees[tree].slowUntil = s.getNow() + limits.SlowLinkPeriod
+	s.slowUntil.Store(int64(s.trees[tree].slowUntil))
+}
+
+func (s *Service) isTreeSlow(tree overlay.Tree) bool { return s.getNow() < s.trees[tree].slowUntil }
+
+// AreLinksSlow reports whether the root of some tree has lately claimed a slow uplink, which explains late bundles.
+// The claim may be false, so it may only ration a repair. It does not use the loop.
+func (s *Service) AreLinksSlow() bool { return s.getNow() < time.Duration(s.slowUntil.Load()) }
+
+// getMaxFetchDelay bounds the wait for the bundles of a proposed part.
+func (s *Service) getMaxFetchDelay() time.Duration {
+	if s.AreLinksSlow() {
+		return maxPullDelay
+	}
+	return maxFetchDelay
+}
+
+// isRelayExcused reports whether tree is slow, and need not carry held because another tree has done so.
+func (s *Service) isRelayExcused(tree overlay.Tree, held *poolEntry) bool {
+	return held != nil && held.receivedTrees != 0 && !held.receivedTrees.Contains(tree) && s.isTreeSlow(tree)
+}
