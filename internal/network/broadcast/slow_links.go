@@ -42,3 +42,11 @@ func (s *Service) getMaxFetchDelay() time.Duration {
 func (s *Service) isRelayExcused(tree overlay.Tree, held *poolEntry) bool {
 	return held != nil && held.receivedTrees != 0 && !held.receivedTrees.Contains(tree) && s.isTreeSlow(tree)
 }
+
+// getParentDelay returns the time that a parent has after a commit. Leaving a slow one adds roots, and so traffic.
+func (s *Service) getParentDelay() time.Duration {
+	if s.AreLinksSlow() {
+		return limits.SlowLinkPeriod
+	}
+	return minParentDelay
+}

@@ -54,7 +54,7 @@ func (s *Service) auditParents(keys []Key) {
 			held.arrivalTime >= topology.ParentTimes[tree]+minParentAge {
 			state.suspicion = &suspicion{parent: parent, key: key}
 			roundTrip, _ := s.config.Network.GetRoundTrip(s.proposer)
-			s.config.Loop.PostAfter(minParentDelay+2*roundTrip, func() { s.judgeParent(tree) })
+			s.config.Loop.PostAfter(s.getParentDelay()+2*roundTrip, func() { s.judgeParent(tree) })
 		}
 	}
 }

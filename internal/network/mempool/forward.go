@@ -39,6 +39,9 @@ type submissionQueue struct {
 	// Each entry is also in one of unsent, inFlight and echoed, in the order in which it got there. The arrays are by tree.
 	unsent, inFlight [overlay.TreeCount]linkedList[entry]
 	echoed           linkedList[entry]
+	// inFlightBytes is the size of inFlight.
+	inFlightBytes int
+	echoRate      rateMeter
 	retryState
 }
 
@@ -51,6 +54,8 @@ type submission struct {
 	tree         overlay.Tree
 	attemptCount int
 	sendTime     time.Duration
+	// flightBytes is the part of queue.inFlightBytes that this bundle has.
+	flightBytes int
 	// echo is when the bundle came back down a tree. Its height is 0 until then.
 	echo timestamp
 	// proposers have been sent the bundle directly.
@@ -112,13 +117,19 @@ func (f *forwarder) getQueue(key shareKey) *submissionQueue {
 func (f *forwarder) removeSubmission(removed *entry) {
 	removed.submission.allLink.removeFromList()
 	removed.submission.stateLink.removeFromList()
+	removed.submission.setFlightBytes(0)
 	removed.submission.queue.byteCount -= len(removed.Bytes)
 	f.byteCount -= len(removed.Bytes)
+}
+
+func (s *submission) setFlightBytes(byteCount int) {
+	s.queue.inFlightBytes, s.flightBytes = s.queue.inFlightBytes+byteCount-s.flightBytes, byteCount
 }
 
 // queueAttempt makes pending wait for the links of its next tree.
 func (m *Mempool) queueAttempt(pending *entry) {
 	state := pending.submission
+	state.setFlightBytes(0)
 	state.queue.unsent[pending.key.GetTree().Add(state.attemptCount)].pushBack(pending, &state.stateLink)
 	m.scheduleForwarding()
 }
@@ -178,6 +189,9 @@ func (q *submissionQueue) hasUnsent() bool {
 // selectUnsent returns the oldest bundle of queue that can be sent to one of freeTrees, or nil. One that has waited for its
 // own tree until its timeout takes the next free one.
 func (m *Mempool) selectUnsent(queue *submissionQueue, freeTrees overlay.TreeSet) (selected *entry, selectedTree overlay.Tree) {
+	if m.isWindowFull(queue) {
+		return nil, 0
+	}
 	for tree := range overlay.Tree(overlay.TreeCount) {
 		front := queue.unsent[tree].getFront()
 		if front == nil || freeTrees == 0 || (selected != nil && selected.submission.submitted.time <= front.submission.submitted.time) {
@@ -197,6 +211,7 @@ func (m *Mempool) recordAttempt(sent *entry, tree overlay.Tree, topology *overla
 	state := sent.submission
 	state.tree, state.attemptCount, state.sendTime = tree, state.attemptCount+1, m.getNow()
 	state.queue.inFlight[tree].pushBack(sent, &state.stateLink)
+	state.setFlightBytes(len(sent.Bytes))
 	if m.statistics.ForwardedBundles++; !topology.IsValidator() {
 		m.handleEcho(sent) // A follower is in no tree.
 	}

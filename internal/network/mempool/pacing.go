@@ -16,25 +16,37 @@ const (
 	// A paced root has one job, of minPacedBytes or of what it has lately taken in pacedJobTime.
 	minPacedBytes = 8 << 10
 	pacedJobTime  = 30 * time.Millisecond
+	// A share can always have minWindowBytes on the way to the roots.
+	minWindowBytes = 32 << 10
 )
 
 // pacer keeps the backlog of a root with a slow uplink in its inbox, where no proposer sees it, and out of its send queues.
 type pacer struct {
 	pacedUntil      time.Duration
 	isPollScheduled bool
-	// takenBytes counts the items of the second that began at secondStart, and previousBytes those of the second before.
-	takenBytes, previousBytes int
-	secondStart               time.Duration
+	takenRate       rateMeter
 }
 
-func (p *pacer) addTakenItems(now time.Duration, items []*item) {
-	if now >= p.secondStart+time.Second {
-		p.previousBytes = int(int64(p.takenBytes) * int64(time.Second) / int64(now-p.secondStart))
-		p.takenBytes, p.secondStart = 0, now
+// rateMeter measures bytes a second.
+type rateMeter struct {
+	// byteCount is that since startTime, and bytesPerSecond the rate of the period of at least a second before.
+	byteCount, bytesPerSecond int
+	startTime                 time.Duration
+}
+
+func (r *rateMeter) addBytes(now time.Duration, byteCount int) {
+	if now >= r.startTime+time.Second {
+		r.bytesPerSecond, r.byteCount, r.startTime = int(float64(r.byteCount)/(now-r.startTime).Seconds()), 0, now
 	}
-	for _, taken := range items {
-		p.takenBytes += len(taken.Bytes)
-	}
+	r.byteCount += byteCount
+}
+
+// getRate returns the bytes of the last second, which may be incomplete.
+func (r *rateMeter) getRate() int { return max(r.bytesPerSecond, r.byteCount) }
+
+// isWindowFull reports whether the links are slow, and the roots already hold a second of the deliveries for queue.
+func (m *Mempool) isWindowFull(queue *submissionQueue) bool {
+	return queue.inFlightBytes >= max(minWindowBytes, queue.echoRate.getRate()) && m.config.Broadcast.AreLinksSlow()
 }
 
 // getJobBytes returns the size of the next verification job, or 0 if none may start.
@@ -46,7 +58,7 @@ func (m *Mempool) getJobBytes() int {
 	case m.inbox.jobCount > 0:
 		return 0
 	}
-	return min(jobBytes, max(minPacedBytes, m.pacer.previousBytes/int(time.Second/pacedJobTime)))
+	return min(jobBytes, max(minPacedBytes, m.pacer.takenRate.getRate()/int(time.Second/pacedJobTime)))
 }
 
 // getUplinkQueueTime returns the time for which the send queues to two thirds of peers on other machines have been

@@ -110,7 +110,9 @@ func (m *Mempool) startVerification() {
 		if len(items) == 0 {
 			return
 		}
-		m.pacer.addTakenItems(m.getNow(), items)
+		for _, taken := range items {
+			m.pacer.takenRate.addBytes(m.getNow(), len(taken.Bytes))
+		}
 		m.startJob(items, nil)
 	}
 }

@@ -56,6 +56,8 @@ func (m *Mempool) handleEcho(own *entry) {
 		queue.progressTimes[state.tree] = state.echo.time
 	}
 	queue.echoed.pushBack(own, &state.stateLink)
+	state.setFlightBytes(0)
+	queue.echoRate.addBytes(m.getNow(), len(own.Bytes))
 	queue.retryBytes, queue.backoffCount = min(queue.retryBytes+2*len(own.Bytes), maxRetryBytes), 0
 	if !m.hasBacklog(queue) {
 		queue.probeTime = 0
