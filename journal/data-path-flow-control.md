@@ -51,7 +51,7 @@ On real processes, 16 validators on 4 Xeon cores were offered 10,000 rows a seco
 
 ## What failed
 
-- **Slow links are only partly solved.** With `--uplink-megabits 10 --warm-up 20s`, four validators share an uplink that carries at least 12,000 rows a second:
+- **Slow links needed [a design of their own](slow-links.md).** Before it, with `--uplink-megabits 10 --warm-up 20s`, four validators share an uplink that carries at least 12,000 rows a second:
 
   | Offered | 12,000 | 16,000 | 20,000 | 28,000 | 70,000 |
   |---|---|---|---|---|---|

@@ -31,3 +31,15 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 		})
 	}
 }
+
+// Four uplinks of 5 Mbit/s carry about 10,000 transfers a second.
+func TestOverloadOfTheLinksCostsOnlyTheExcess(t *testing.T) {
+	const capacity = 10_000
+	topology := simnet.NewLocalTopology()
+	topology.UplinkBytesPerSecond, topology.MaxUplinkDelay = 5e6/8, 50*time.Millisecond
+	cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: 8, ValidatorsPerMachine: 2, BlockInterval: time.Second}))
+	report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 3 * capacity, TransfersPerBatch: 50, WarmUp: 5 * time.Second, Duration: 15 * time.Second}))
+	if report.GetGoodput() < 0.8*capacity {
+		t.Errorf("goodput is %.0f transfers a second, expected 80%% of %d", report.GetGoodput(), capacity)
+	}
+}
