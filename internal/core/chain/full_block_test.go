@@ -19,21 +19,15 @@ type blockShape struct {
 	batchRowCount, bundleBatchCount int
 	referenceSuffix                 string
 	amount                          types.Amount
-	// hasUnknownKeys gives each batch and each bundle a key of its own.
+	// hasUnknownKeys gives each bundle an entry node of its own.
 	hasUnknownKeys bool
 }
 
 func (s *blockShape) newBundle(fixture *chaintest.Fixture, random *rand.Rand) *types.Bundle {
 	const firm = 0
-	drawKey := func(known *crypto.Ed25519PrivateKey) *crypto.Ed25519PrivateKey {
-		if s.hasUnknownKeys {
-			return crypto.NewEd25519PrivateKey(crypto.GenerateSeed())
-		}
-		return known
-	}
 	batches := make([]*types.Batch, s.bundleBatchCount)
 	for index := range batches {
-		key := drawKey(chaintest.GetKey(firm))
+		key := chaintest.GetKey(firm)
 		body := types.BatchBody{Kind: types.TransferBatch, Signers: []types.Signer{{Firm: firm, Key: key.GetPublicKey()}}}
 		for range s.batchRowCount {
 			debit, credit := &fixture.Accounts[random.IntN(len(fixture.Accounts)/benchmarkFirmCount)*benchmarkFirmCount], &fixture.Accounts[random.IntN(len(fixture.Accounts))]
@@ -44,7 +38,7 @@ func (s *blockShape) newBundle(fixture *chaintest.Fixture, random *rand.Rand) *t
 	if !s.hasUnknownKeys {
 		return fixture.SignBundle(0, batches)
 	}
-	entryKey := drawKey(nil)
+	entryKey := crypto.NewEd25519PrivateKey(crypto.GenerateSeed())
 	attestation := types.NewAttestation(fixture.ChainID, types.HashBundle(entryKey.GetPublicKey(), batches), firm, chaintest.GetNodeKey(0))
 	return chaintest.Must(types.NewBundle(fixture.ChainID, entryKey, batches, attestation))
 }

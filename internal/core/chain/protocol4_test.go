@@ -188,3 +188,19 @@ func TestOneFirmCanUseExactlyTheGovernedBlockWork(t *testing.T) {
 	_, err = c.executeBundles(append(bundles[1:], newBundle(rowCount+1))...)
 	requireError(t, err, chain.ErrInvalidBlock)
 }
+
+// A proposer takes the bundles that CheckBundle accepts, so CheckSigners must refuse none of them.
+func TestSignerNeedsItsRoleBeforeTheBlockUnlessItsBatchRepeats(t *testing.T) {
+	c := newConsortium(t)
+	committed, late := c.signPayments(types.TransferBatch, 1, "a"), c.signPayments(types.TransferBatch, 1, "b")
+	c.expectStatuses("settled", committed)
+	current := chaintest.Signer{KeyNumber: 999}
+	keys := []types.FirmKey{newFirmKey(current.KeyNumber, types.RoleAdmin|types.RoleSubmit), newFirmKey(0, 0)}
+	signed := c.SignBody(types.BatchBody{Kind: types.TransferBatch, Transfers: late.Transfers}, current)
+	requireError(t, c.state.CheckSigners(chaintest.NewBundle(c.state.GetView(), signed)), chain.ErrUnauthorized)
+	c.expectStatuses("settled", c.SignAction(getSigner(0), 0, "keys", &action.SetKeys{Keys: keys}))
+	requireError(t, c.state.CheckSigners(chaintest.NewBundle(c.state.GetView(), signed, late)), chain.ErrUnauthorized)
+	bundle := chaintest.NewBundle(c.state.GetView(), committed, signed)
+	requireNoError(t, c.state.CheckBundle(bundle))
+	requireNoError(t, c.state.CheckSigners(bundle))
+}

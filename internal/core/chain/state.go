@@ -272,6 +272,20 @@ func (s *State) CheckBundle(bundle *types.Bundle) error {
 	return s.CheckAttesters(bundle)
 }
 
+// CheckSigners reports whether a signer of bundle makes the next block invalid. From types.Protocol4 on, each must have its role
+// before the block, unless its batch only repeats. An unknown key costs several times its work to verify.
+func (s *State) CheckSigners(bundle *types.Bundle) error {
+	current := s.head.Load()
+	for _, batch := range bundle.Batches {
+		if current.view.Protocol >= types.Protocol4 && !current.directory.IsAuthorized(batch) {
+			if _, isCommitted := s.FindBatch(batch.ID); !isCommitted {
+				return fmt.Errorf("%w: a signer of batch %s is not a key of its firm with the needed role", ErrUnauthorized, batch.ID)
+			}
+		}
+	}
+	return nil
+}
+
 func (s *State) checkBatch(batch *types.Batch) error {
 	if position, isCommitted := s.ledger.FindBatch(batch.ID); isCommitted {
 		return fmt.Errorf("%w at height %d", ErrBatchCommitted, position.Height)

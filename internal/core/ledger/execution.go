@@ -267,17 +267,22 @@ func (e *Execution) Finish() *Update {
 		e.directory.seal()
 	}
 	update := &Update{Results: e.results, Directory: e.directory, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount}
-	hashOutcomes := func() {
-		e.results.GetRoot()
-		block := newHeightEntries(e.view.GetHeight(), e.references.entries)
-		update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
-		update.digests, update.referenceEntries = e.ledger.addBlockDigests(e.view, e.references.entries, e.results)
-	}
 	var waitGroup sync.WaitGroup
-	if e.results.GetOutcomeCount() >= minWorkerChanges && getWorkerLimit() > 1 {
-		waitGroup.Go(hashOutcomes)
-	} else {
-		hashOutcomes()
+	for _, task := range []func(){
+		func() { e.results.GetRoot() },
+		func() {
+			block := newHeightEntries(e.view.GetHeight(), e.references.entries)
+			update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
+		},
+		func() {
+			update.digests, update.referenceEntries = e.ledger.addBlockDigests(e.view, e.references.entries, e.results)
+		},
+	} {
+		if e.results.GetOutcomeCount() >= minWorkerChanges && getWorkerLimit() > 1 {
+			waitGroup.Go(task)
+		} else {
+			task()
+		}
 	}
 	update.changes = e.accounts.sortChanges(&e.buffers)
 	update.tree = e.ledger.tree.computeUpdate(update.changes, e.accounts.accountCount, e.directory.Assets)

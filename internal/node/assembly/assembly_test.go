@@ -190,3 +190,14 @@ func TestSliceVerifiesOnlyTheBatchesThatThisNodeHasNot(t *testing.T) {
 		t.Errorf("verdicts are %+v after %d signature checks, expected 5", h.checks, h.verifier.GetVerifiedCount())
 	}
 }
+
+func TestSliceWithAnUnknownSignerIsRefusedBeforeAnySignatureCheck(t *testing.T) {
+	h := newHarness()
+	body := types.BatchBody{Kind: types.TransferBatch, Transfers: []types.Transfer{chaintest.NewTransfer(0, 1, 1, "a")}}
+	slice := chaintest.NewSlice(h.view, h.fixture.SignBody(body, chaintest.Signer{KeyNumber: 999}))
+	h.stream(0, slice)
+	h.load(slice)
+	if len(h.checks) != 1 || !errors.Is(h.checks[0].Err, chain.ErrUnauthorized) || h.verifier.GetVerifiedCount() != 0 {
+		t.Errorf("verdicts are %+v after %d signature checks, expected none", h.checks, h.verifier.GetVerifiedCount())
+	}
+}

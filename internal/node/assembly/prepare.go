@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -64,7 +65,8 @@ func (a *Assembler) decodeSlices(view *schedule.View, entries []*part) {
 			entry.bundles = nil
 		}
 		for index := 0; entry.err == nil && index < len(entry.slice.Bundles); index++ {
-			entry.err = a.config.State.CheckAttesters(entry.slice.Bundles[index])
+			bundle := entry.slice.Bundles[index]
+			entry.err = cmp.Or(a.config.State.CheckAttesters(bundle), a.config.State.CheckSigners(bundle))
 		}
 		if entry.err == nil {
 			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
