@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -90,14 +91,29 @@ func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed,
 // ReadEncodedBlock implements store.PartialArchive.
 func (r *Reader) ReadEncodedBlock(height types.Height) (block *store.EncodedBlock, err error) {
 	err = r.checkEntry(height, func(archived *entry) (err error) {
-		block = &store.EncodedBlock{Commit: archived.Commit}
-		block.Slices, err = types.ListEncodedSlices(archived.encodedBlock)
-		return errors.Join(err, archived.verifyCertificates(r.lightClient))
+		block = &store.EncodedBlock{Commit: archived.Commit, Bytes: archived.encodedBlock}
+		if block.Slices, err = types.ListEncodedSlices(archived.encodedBlock); err != nil {
+			return err
+		}
+		if archived.NextContext.ResultsRoot == crypto.HashMerkleRoot(0, nil) && r.isOwnCommit(&archived.Commit) { // No receipt needs its certificate.
+			block.Certificate = types.Certificate{}
+			return nil
+		}
+		return archived.verifyCertificates(r.lightClient)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return block, nil
+}
+
+// isOwnCommit reports whether the node's own hash of the next context authenticates commit, which saves two pairings.
+func (r *Reader) isOwnCommit(commit *store.Commit) bool {
+	if r.branch == nil || commit.NextContext.ParentHash != commit.Header.GetHash() {
+		return false
+	}
+	isOwn, _ := r.branch.compareCommit(commit) // The caller then verifies the certificates, and compares again.
+	return isOwn
 }
 
 // ReadHeader implements store.PartialArchive. Consecutive heights cost one read of each segment's outline.

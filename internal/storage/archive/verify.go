@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,12 +10,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -75,7 +78,10 @@ type VerifyOptions struct {
 	FromHeight types.Height
 	// ToHeight ends the replay there. It is an error if the archive ends earlier.
 	ToHeight types.Height
-	// ReportProgress, if set, is called after each height.
+	// Parallelism is the number of spans between snapshots that are replayed at once, each with its own state in memory. The
+	// default is one for each coresPerSpan cores.
+	Parallelism int
+	// ReportProgress, if set, is called after each height, by one goroutine at a time. Only TransferCount includes later spans.
 	ReportProgress func(Report)
 }
 
@@ -106,52 +112,53 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err != nil {
 		return Report{}, err
 	}
-	v := &verifier{
-		openArchive: opened, options: options, signatures: signatures.NewVerifier(opened.manifest.ChainID),
-		report: Report{TargetHeight: opened.manifest.LastHeight, ArchivedHeight: opened.manifest.LastHeight},
-	}
+	report := Report{TargetHeight: cmp.Or(options.ToHeight, opened.manifest.LastHeight), ArchivedHeight: opened.manifest.LastHeight}
 	if required := max(options.FromHeight, options.ToHeight); required > opened.manifest.LastHeight {
-		return v.report, &HeightError{
+		report.TargetHeight = opened.manifest.LastHeight
+		return report, &HeightError{
 			Height: opened.manifest.LastHeight + 1, Object: manifestName, Cause: fmt.Errorf("%w: it ends before height %d", ErrInvalid, required),
 		}
 	}
-	if options.ToHeight > 0 {
-		v.report.TargetHeight = options.ToHeight
+	if err := opened.verifySpans(ctx, options, &report); err != nil || options.ToHeight > 0 {
+		return report, err
 	}
-	if err := v.loadFirstState(ctx); err != nil {
-		return v.report, err
-	}
-	v.shardChecks.SetLimit(maxPendingFrames)
-	if err := cmp.Or(v.replayFrames(ctx), v.shardChecks.Wait()); err != nil {
-		return v.report, err
-	}
-	view := v.state.GetView()
-	segmentDuration := time.Duration(opened.manifest.SegmentHeights*view.Parameters.BlockIntervalMs) * time.Millisecond
-	v.report.LastBlockTime, v.report.MaxExpectedAge = view.Context.ParentTime, 2*segmentDuration+maxUploadDelay
-	if options.ToHeight > 0 {
-		return v.report, nil
-	}
-	return v.report, v.checkPendingSnapshots(ctx)
+	return report, opened.checkPendingSnapshots(ctx)
 }
 
+// verifier replays one span.
 type verifier struct {
 	*openArchive
-	options     VerifyOptions
-	signatures  *signatures.Verifier
-	state       *chain.State
-	report      Report
-	shardChecks errgroup.Group
+	span
+	signatures *signatures.Verifier
+	state      *chain.State
+	// view is that of state, for the goroutines that work ahead of it.
+	view           atomic.Pointer[schedule.View]
+	report         Report
+	reportProgress func(Report)
+	shardChecks    errgroup.Group
+}
+
+func (v *verifier) verifySpan(ctx context.Context) error {
+	v.signatures, v.report = signatures.NewVerifier(v.manifest.ChainID), Report{LastHeight: v.snapshot.Height}
+	if err := v.loadFirstState(ctx); err != nil {
+		return err
+	}
+	v.view.Store(v.state.GetView())
+	v.shardChecks.SetLimit(maxPendingFrames)
+	if err := v.replayFrames(ctx); err != nil {
+		return err
+	}
+	view := v.state.GetView()
+	segmentDuration := time.Duration(v.manifest.SegmentHeights*view.Parameters.BlockIntervalMs) * time.Millisecond
+	v.report.LastBlockTime, v.report.MaxExpectedAge = view.Context.ParentTime, 2*segmentDuration+maxUploadDelay
+	return nil
 }
 
 func (v *verifier) loadFirstState(ctx context.Context) (err error) {
-	for _, info := range slices.Backward(v.manifest.Snapshots) {
-		if info.Height < v.options.FromHeight {
-			v.report.FirstHeight, v.report.LastHeight = info.Height+1, info.Height
-			v.state, err = v.loadSnapshot(ctx, info)
-			return err
-		}
+	if v.snapshot.Height > 0 {
+		v.state, err = v.loadSnapshot(ctx, v.snapshot)
+		return err
 	}
-	v.report.FirstHeight = 1
 	if err := checkGenesisObject(ctx, v.Bucket, v.manifest.ChainID); err != nil {
 		return err
 	}
@@ -165,15 +172,22 @@ func (v *verifier) loadFirstState(ctx context.Context) (err error) {
 // checkedFrame holds the heights of a frame that passed every check but execution, then the error, if any.
 type checkedFrame struct {
 	segment store.Range
-	heights []*store.Committed
+	heights []checkedHeight
 	err     error
+}
+
+// checkedHeight has the slices of its block prepared for protocol.
+type checkedHeight struct {
+	*store.Committed
+	protocol types.ProtocolVersion
+	slices   []*chain.PreparedSlice
 }
 
 // replayFrames executes frames in order, while other goroutines decode later ones and check their signatures.
 func (v *verifier) replayFrames(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	pending := make(chan chan checkedFrame, min(maxPendingFrames, runtime.GOMAXPROCS(0)))
-	heights := store.Range{First: v.report.FirstHeight, Last: v.report.TargetHeight}
+	pending := make(chan chan checkedFrame, min(maxPendingFrames, 2+runtime.GOMAXPROCS(0)))
+	heights := store.Range{First: v.snapshot.Height + 1, Last: v.lastHeight}
 	go func() {
 		defer close(pending)
 		for height := heights.First; height <= heights.Last; {
@@ -203,7 +217,7 @@ func (v *verifier) replayFrames(ctx context.Context) error {
 			return frame.err
 		}
 	}
-	return nil
+	return v.shardChecks.Wait()
 }
 
 func (v *verifier) queueFrames(ctx context.Context, segmentHeights, heights store.Range, pending chan<- chan checkedFrame) error {
@@ -252,7 +266,12 @@ func (v *verifier) checkFrame(segment *segmentReader, frame frameInfo, selected 
 			checked.err = newSegmentError(segment.heights, archived.GetHeight(), newInvalidError(err))
 			break
 		}
-		checked.heights = append(checked.heights, &store.Committed{Commit: archived.Commit, Block: block})
+		view := v.view.Load()
+		height := checkedHeight{Committed: &store.Committed{Commit: archived.Commit, Block: block}, protocol: view.Protocol}
+		for _, slice := range block.Slices {
+			height.slices = append(height.slices, chain.PrepareSlice(view, slice))
+		}
+		checked.heights = append(checked.heights, height)
 	}
 	return checked
 }
@@ -275,19 +294,33 @@ func (v *verifier) checkSignatures(archived *entry) (*types.Block, error) {
 	return block, nil
 }
 
-func (v *verifier) executeHeight(ctx context.Context, segment store.Range, committed *store.Committed) error {
+func (v *verifier) executeBlock(checked checkedHeight) (*chain.Result, error) {
+	if checked.protocol != v.state.GetView().Protocol {
+		return v.state.ExecuteBlock(checked.Block)
+	}
+	execution := v.state.BeginBlock()
+	for _, prepared := range checked.slices {
+		if err := execution.AddPreparedSlice(prepared); err != nil {
+			return nil, err
+		}
+	}
+	return execution.Finish(checked.Block)
+}
+
+func (v *verifier) executeHeight(ctx context.Context, segment store.Range, committed checkedHeight) error {
 	height := committed.GetHeight()
 	v.state.AdoptCommittedProtocol(committed.NextContext)
 	digests, _ := v.state.GetReferenceDigests()
-	result, err := v.state.ExecuteBlock(committed.Block)
-	if err == nil && (result.NextView.Context != committed.NextContext || !hasCertifiedResults(committed)) {
+	result, err := v.executeBlock(committed)
+	if err == nil && (result.NextView.Context != committed.NextContext || !hasCertifiedResults(committed.Committed, result)) {
 		err = errors.New("execution gives another state or other results than the archive holds")
 	}
 	if err != nil {
 		return newSegmentError(segment, height, newInvalidError(err))
 	}
-	v.checkSealedShards(context.WithoutCancel(ctx), digests, result)
+	v.checkSealedShards(ctx, digests, result)
 	v.state.Commit(result)
+	v.view.Store(result.NextView)
 	if v.hasInvalidEvidence(committed.Block) {
 		v.report.InvalidEvidenceHeights = append(v.report.InvalidEvidenceHeights, height)
 	}
@@ -301,14 +334,15 @@ func (v *verifier) executeHeight(ctx context.Context, segment store.Range, commi
 		v.report.TransferCount += uint64(len(batch.Transfers))
 	}
 	v.report.LastHeight, v.report.LastBlockHash, v.report.LastBlockTime = height, committed.NextContext.ParentHash, committed.Header.Payload.Time
-	if v.options.ReportProgress != nil {
-		v.options.ReportProgress(v.report)
-	}
+	v.reportProgress(v.report)
 	return nil
 }
 
-// hasCertifiedResults compares roots, not bytes: no certificate covers the salt key of a block without outcomes.
-func hasCertifiedResults(committed *store.Committed) bool {
+// hasCertifiedResults also accepts other bytes with the same root: no certificate covers the salt key of a block without outcomes.
+func hasCertifiedResults(committed *store.Committed, executed *chain.Result) bool {
+	if bytes.Equal(committed.Results, executed.Results.Encode()) {
+		return true
+	}
 	results, err := ledger.DecodeResults(committed.Block, committed.Results)
 	return err == nil && results.GetRoot() == committed.NextContext.ResultsRoot
 }
@@ -324,13 +358,13 @@ func (v *verifier) hasInvalidEvidence(block *types.Block) bool {
 }
 
 // checkPendingSnapshots checks the hashes of the snapshots whose heights are not archived yet.
-func (v *verifier) checkPendingSnapshots(ctx context.Context) error {
-	for _, info := range v.manifest.Snapshots {
-		if info.Height <= v.manifest.LastHeight {
+func (a *openArchive) checkPendingSnapshots(ctx context.Context) error {
+	for _, info := range a.manifest.Snapshots {
+		if info.Height <= a.manifest.LastHeight {
 			continue
 		}
 		name := getSnapshotName(info.Height)
-		if _, err := readCompressedObject(ctx, v.Bucket, name, info.ObjectHash, func(io.Reader) error { return nil }); err != nil {
+		if _, err := readCompressedObject(ctx, a.Bucket, name, info.ObjectHash, func(io.Reader) error { return nil }); err != nil {
 			return &HeightError{Height: info.Height, Object: name, Cause: err}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -25,8 +26,6 @@ func TestVerifySelectsHeights(t *testing.T) {
 		from, to, expectedFirst, expectedLast types.Height
 		expectedSnapshotCount                 int
 	}{{0, 0, 1, 40, 2}, {15, 15, 1, 15, 1}, {16, 0, 16, 40, 1}, {40, 40, 28, 40, 0}} {
-		report, err := Verify(t.Context(), n.getSource(), VerifyOptions{FromHeight: test.from, ToHeight: test.to})
-		requireNoError(t, err)
 		expected := Report{
 			FirstHeight: test.expectedFirst, LastHeight: test.expectedLast, TargetHeight: test.expectedLast,
 			SnapshotCount: test.expectedSnapshotCount, LastBlockHash: n.heights[test.expectedLast].Header.GetHash(),
@@ -35,8 +34,11 @@ func TestVerifySelectsHeights(t *testing.T) {
 		for height := test.expectedFirst; height <= test.expectedLast; height++ {
 			expected.TransferCount += uint64(height % 3 * 3)
 		}
-		if !reflect.DeepEqual(report, expected) {
-			t.Errorf("report is %+v, expected %+v", report, expected)
+		for parallelism := 1; parallelism <= 3; parallelism++ {
+			report, err := Verify(t.Context(), n.getSource(), VerifyOptions{FromHeight: test.from, ToHeight: test.to, Parallelism: parallelism})
+			if err != nil || !reflect.DeepEqual(report, expected) {
+				t.Errorf("with parallelism %d the report is %+v and the error %v, expected %+v", parallelism, report, err, expected)
+			}
 		}
 	}
 	_, err := Verify(t.Context(), n.getSource(), VerifyOptions{ToHeight: 41})
@@ -51,7 +53,7 @@ func TestVerifyNamesEveryMissingOrChangedObject(t *testing.T) {
 	}
 	for _, path := range n.fileSystem.ListFiles() {
 		name, isObject := strings.CutPrefix(path, "archive/")
-		if !isObject {
+		if !isObject || name == lockFileName {
 			continue
 		}
 		requireNamed := func(description string) {
@@ -109,11 +111,17 @@ func TestForgedEntryWithValidChecksumsIsNeitherVerifiedNorServed(t *testing.T) {
 						return archived, err
 					})
 				}))
-				report, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
-				if requireInvalidHeight(t, err, forgedHeight); report.LastHeight != forgedHeight-1 {
-					t.Fatalf("report is %+v", report)
+				for _, parallelism := range []int{1, 3} {
+					report, err := Verify(t.Context(), n.getSource(), VerifyOptions{Parallelism: parallelism})
+					if requireInvalidHeight(t, err, forgedHeight); report.LastHeight != forgedHeight-1 {
+						t.Fatalf("with parallelism %d the report is %+v", parallelism, report)
+					}
 				}
-				_, err = n.store.GetFullHistory().ReadCommitted(forgedHeight)
+				blocks := history.New(history.Config{Store: n.store.GetFullHistory(), Height: testTip})
+				if block, err := blocks.GetBlock(t.Context(), forgedHeight); err == nil {
+					t.Fatalf("the history serves block %+v", block)
+				}
+				_, err := n.store.GetFullHistory().ReadCommitted(forgedHeight)
 				requireInvalidHeight(t, err, forgedHeight)
 			})
 		}

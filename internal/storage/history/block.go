@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,6 +29,7 @@ const (
 // Block is an immutable committed block with the results of executing it.
 type Block struct {
 	*types.Block
+	// Certificate may be zero in an archived block without outcomes. GetCommit reads it.
 	Certificate types.Certificate
 	NextContext types.Context
 	Results     *ledger.Results
@@ -178,18 +181,44 @@ func (l *blockLoader) leaveLoad(height types.Height, load *blockLoad) {
 }
 
 func (l *blockLoader) readBlock(height types.Height) (*Block, error) {
+	if source, isSupported := l.store.(encodedBlockStore); isSupported && height <= l.store.GetPrunedHeight() {
+		encoded, err := source.ReadEncodedBlock(height)
+		if err == nil {
+			if block := decodeArchivedBlock(encoded); block != nil {
+				return block, nil
+			}
+		} else if !errors.Is(err, errors.ErrUnsupported) {
+			return nil, convertStoreError(height, err)
+		}
+	}
 	committed, err := l.store.ReadCommitted(height)
 	if err != nil {
 		return nil, convertStoreError(height, err)
 	}
-	results, err := ledger.DecodeResults(committed.Block, committed.Results)
+	return decodeResults(committed.Block, &committed.Commit)
+}
+
+// decodeArchivedBlock hashes the rows once, where ReadCommitted and decodeResults would each do so. It returns nil for a block
+// that is not authentic, which ReadCommitted then reports to the archiver.
+func decodeArchivedBlock(encoded *store.EncodedBlock) *Block {
+	body, err := types.DecodeBlock(encoded.Bytes)
+	if err != nil || body.Header != encoded.Header {
+		return nil
+	}
+	block, _ := decodeResults(body, &encoded.Commit)
+	return block
+}
+
+func decodeResults(body *types.Block, committed *store.Commit) (*Block, error) {
+	height := body.GetHeight()
+	results, err := ledger.DecodeResults(body, committed.Results)
 	if err != nil {
 		return nil, fmt.Errorf("decode results of height %d: %w", height, err)
 	}
 	if results.GetRoot() != committed.NextContext.ResultsRoot {
 		return nil, fmt.Errorf("stored results of height %d do not match the results root %s", height, committed.NextContext.ResultsRoot)
 	}
-	return &Block{Block: committed.Block, Certificate: committed.Certificate, NextContext: committed.NextContext, Results: results}, nil
+	return &Block{Block: body, Certificate: committed.Certificate, NextContext: committed.NextContext, Results: results}, nil
 }
 
 // finishLoad wakes the readers of load and caches its block.

@@ -18,7 +18,7 @@ type encodedBlockStore interface {
 	ReadEncodedBlock(types.Height) (*store.EncodedBlock, error)
 }
 
-// FindBlockPart returns a block that is valid only for its header, its certificates, its number of outcomes and the outcomes
+// FindBlockPart returns a block that is valid only for its header, its certificate, its next context, its number of outcomes and the outcomes
 // at indexes with their proofs. It decodes about 256 rows for each index, and caches nothing. It returns nil without an error if the
 // caller must use GetBlock, as for a small block or one from before protocol 4.
 func (h *History) FindBlockPart(ctx context.Context, height types.Height, indexes ...uint32) (*Block, error) {

@@ -11,6 +11,8 @@ import (
 type EncodedBlock struct {
 	Commit
 	Slices [][]byte
+	// Bytes is the encoding of the whole block, which only an archive has.
+	Bytes []byte
 }
 
 // ReadEncodedBlock is ReadCommitted without decoding.
@@ -36,8 +38,9 @@ func (s *Store) ReadEncodedBlock(height types.Height) (*EncodedBlock, error) {
 	return &block, nil
 }
 
-// ReadEncodedBlock is Store.ReadEncodedBlock. An archive authenticates only the header and the next context, so the caller
-// must compare what it decodes with their roots. The error matches errors.ErrUnsupported if that is no PartialArchive.
+// ReadEncodedBlock is Store.ReadEncodedBlock. An archive authenticates only the header, the certificate and the next context, so the
+// caller must compare what it decodes with their roots. It may omit the certificate of a block without outcomes.
+// The error matches errors.ErrUnsupported if that is no PartialArchive.
 func (h FullHistory) ReadEncodedBlock(height types.Height) (*EncodedBlock, error) {
 	return readLocalOrArchived(h.store, height, h.store.ReadEncodedBlock, func(archive Archive, height types.Height) (*EncodedBlock, error) {
 		if partial, isPartial := archive.(PartialArchive); isPartial {

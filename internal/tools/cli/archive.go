@@ -55,6 +55,7 @@ func newArchiveVerifyCommand() *cobra.Command {
 	var settings archive.Settings
 	var genesisPath string
 	var fromHeight, toHeight uint64
+	var parallelism int
 	var maxAge time.Duration
 	var isJSON bool
 	command := &cobra.Command{
@@ -75,6 +76,9 @@ Exit status 2: usage error, or the storage could not be read.`,
 			if err != nil {
 				return newUsageError(err)
 			}
+			if parallelism < 0 {
+				return newUsageError(fmt.Errorf("--parallelism %d is negative", parallelism))
+			}
 			if maxAge < 0 {
 				return newUsageError(fmt.Errorf("--max-age %v is negative", maxAge))
 			}
@@ -82,7 +86,8 @@ Exit status 2: usage error, or the storage could not be read.`,
 				return newUsageError(fmt.Errorf("--from-height %d is above --to-height %d", fromHeight, toHeight))
 			}
 			report, err := archive.Verify(command.Context(), source, archive.VerifyOptions{
-				FromHeight: types.Height(fromHeight), ToHeight: types.Height(toHeight), ReportProgress: newArchiveProgress(command.ErrOrStderr()),
+				FromHeight: types.Height(fromHeight), ToHeight: types.Height(toHeight), Parallelism: parallelism,
+				ReportProgress: newArchiveProgress(command.ErrOrStderr()),
 			})
 			if err != nil && !errors.Is(err, archive.ErrInvalid) {
 				return newUsageError(err)
@@ -98,6 +103,7 @@ Exit status 2: usage error, or the storage could not be read.`,
 	flags.Uint64Var(&fromHeight, "from-height", 0, "start at the newest archived snapshot below `HEIGHT` instead of the genesis")
 	flags.Uint64Var(&toHeight, "to-height", 0, "stop at `HEIGHT`, which the archive must reach")
 	flags.DurationVar(&maxAge, "max-age", 0, "fail if the last verified block is older than `DURATION`; 0 accepts any age (default without --to-height: an hour plus two segments)")
+	flags.IntVar(&parallelism, "parallelism", 0, "replay `COUNT` spans between snapshots at once, each with its own state in memory (default: half the cores)")
 	registerS3Flags(flags, "", &settings.S3Endpoint, &settings.S3Region)
 	flags.BoolVar(&isJSON, "json", false, "print the verdict as JSON")
 	requireFlags(command, "genesis")
