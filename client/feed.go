@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -133,6 +134,7 @@ func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.Re
 	}
 	page := &FeedPage{NextCursor: parsePosition(response.GetNextCursor()), IsCurrent: response.GetIsCurrent()}
 	blocks, cursor := response.GetFeedBlocks(), parsePosition(message.GetCursor())
+	var blockEntries [][]FeedEntry
 	for entries, err := range prefetch.ReadInOrder(ctx, len(blocks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) ([]FeedEntry, error) {
 		return c.verifyFeedBlock(ctx, n, blocks[index], response.GetFirmNames())
 	}) {
@@ -143,11 +145,12 @@ func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.Re
 			return nil, fmt.Errorf("%w: the feed goes back to height %d, index %d", verify.ErrInvalid, first.Height, first.Index)
 		}
 		last := entries[len(entries)-1].Position
-		page.Entries, cursor = append(page.Entries, entries...), types.Position{Height: last.Height, Index: last.Index + 1}
+		blockEntries, cursor = append(blockEntries, entries), types.Position{Height: last.Height, Index: last.Index + 1}
 	}
 	if page.NextCursor.Compare(cursor) < 0 {
 		return nil, fmt.Errorf("%w: the feed's cursor goes back to height %d, index %d", verify.ErrInvalid, page.NextCursor.Height, page.NextCursor.Index)
 	}
+	page.Entries = slices.Concat(blockEntries...)
 	return page, nil
 }
 
@@ -233,9 +236,10 @@ func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1
 	if err != nil {
 		return nil, err
 	}
-	entries, receipts, blockTime := make([]FeedEntry, 0, len(outcomes)), make([]Result, len(outcomes)), confirmation.Header.Payload.Time.ToTime()
+	entryCount := len(sides) + bytes.Count(sides, []byte{zuvarov1.GetFeedSide(true) | zuvarov1.GetFeedSide(false)})
+	entries, receipts, blockTime := make([]FeedEntry, 0, entryCount), make([]Result, len(outcomes)), confirmation.Header.Payload.Time.ToTime()
 	// An entry's Counterparty must not point into a verified outcome.
-	counterparties := make([]types.AccountID, 0, 2*len(outcomes))
+	counterparties := make([]types.AccountID, 0, entryCount)
 	for offset := range outcomes {
 		receipts[offset] = c.newResult(verified, offset)
 		position, provenSides, claimedName := verified.GetPosition(offset), byte(0), ""

@@ -34,14 +34,15 @@ func NewMerkleSubset(indexes []int, leaves []Hash, leafCount int, getSibling fun
 		return nil, fmt.Errorf("%w: no leaf", ErrMerkleProof)
 	}
 	subset := &MerkleSubset{leafCount: leafCount}
+	var children, parents []Hash
 	for depth, width := 0, leafCount; width > 1; depth, width = depth+1, width-width/2 {
 		level := addSiblings(nodes, width, func(index int) Hash { return getSibling(depth, index) })
-		children := make([]Hash, len(level))
+		children = slices.Grow(children[:0], len(level))[:len(level)]
 		for offset := range level {
 			children[offset] = level[offset].hash
 		}
-		nodes = nodes[:0]
-		for offset, parent := range appendParents(nil, children) {
+		nodes, parents = nodes[:0], appendParents(parents[:0], children)
+		for offset, parent := range parents {
 			nodes = append(nodes, merkleNode{level[2*offset].index / 2, parent})
 		}
 		subset.levels = append(subset.levels, level)

@@ -2,6 +2,7 @@ package types
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -71,12 +72,14 @@ func (a Asset) Validate() error {
 
 // FormatAmount writes amount in major units with all decimal places, such as "12.50".
 func (a Asset) FormatAmount(amount Amount) string {
-	digits := fmt.Sprintf("%0*d", int(a.decimals)+1, uint64(amount))
-	if a.decimals == 0 {
-		return digits
+	digits := strconv.AppendUint(make([]byte, 0, 32), uint64(amount), 10)
+	for len(digits) <= int(a.decimals) {
+		digits = slices.Insert(digits, 0, '0')
 	}
-	point := len(digits) - int(a.decimals)
-	return digits[:point] + "." + digits[point:]
+	if a.decimals > 0 {
+		digits = slices.Insert(digits, len(digits)-int(a.decimals), '.')
+	}
+	return string(digits)
 }
 
 // ParseAmount reads digits with an optional decimal point as an exact amount. It never rounds.

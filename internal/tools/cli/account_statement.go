@@ -101,13 +101,13 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.
 	writeBalance := func(name string, account *client.Account, bound time.Time) {
 		writer.WriteRow(fmt.Sprint(account.Height), "", formatTimeBound(bound), fmt.Sprint(account.ID), name, "", asset.GetCode(), "", "", "", asset.FormatAmount(account.Balance))
 	}
+	var formatter entryFormatter
 	writeBalance("opening", &statement.Opening, bounds.StartTime)
 	for line, err := range statement.ReadLines(ctx) {
 		if err != nil {
 			return errors.Join(err, writer.Flush())
 		}
-		report := newEntryReport(&line.Entry)
-		writer.WriteRow(append(report.getCells(), asset.FormatAmount(line.Balance))...)
+		writer.WriteRow(append(formatter.formatCells(&line.Entry), asset.FormatAmount(line.Balance))...)
 	}
 	writeBalance("closing", &statement.Closing, bounds.EndTime)
 	return writer.Flush()
@@ -133,13 +133,13 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 	if err != nil {
 		return err
 	}
-	writer, separator := bufio.NewWriter(output), ""
+	writer, separator, formatter := bufio.NewWriter(output), "", new(entryFormatter)
 	fmt.Fprintf(writer, `%s,"entries":[`, head[:len(head)-1])
 	for line, err := range statement.ReadLines(ctx) {
 		if err != nil {
 			return errors.Join(err, writer.Flush())
 		}
-		report := newEntryReport(&line.Entry)
+		report := formatter.newReport(&line.Entry)
 		report.Balance = asset.FormatAmount(line.Balance)
 		text, err := json.Marshal(report)
 		if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -28,12 +29,22 @@ type entryReport struct {
 	Balance string `json:"balance,omitempty"`
 }
 
-// entryColumns names the cells of getCells.
+// entryColumns names the cells of formatCells.
 var entryColumns = []string{"height", "index", "time", "account", "direction", "amount", "asset", "counterparty_account", "firm", "reference"}
 
-func newEntryReport(entry *client.Entry) entryReport {
+// entryFormatter formats the time that the entries of a block share only once. Its zero value is ready.
+type entryFormatter struct {
+	blockTime time.Time
+	timeText  string
+	cells     []string
+}
+
+func (f *entryFormatter) newReport(entry *client.Entry) entryReport {
+	if !entry.Time.Equal(f.blockTime) {
+		f.blockTime, f.timeText = entry.Time, entry.Time.UTC().Format(entryTimeLayout)
+	}
 	report := entryReport{
-		Height: entry.Position.Height, Index: entry.Position.Index, Time: entry.Time.UTC().Format(entryTimeLayout), Account: entry.Account,
+		Height: entry.Position.Height, Index: entry.Position.Index, Time: f.timeText, Account: entry.Account,
 		Direction: "credit", Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(), Firm: entry.Firm, Reference: entry.Reference,
 	}
 	if entry.IsDebit {
@@ -47,8 +58,10 @@ func newEntryReport(entry *client.Entry) entryReport {
 
 func formatUint[T ~uint32 | ~uint64](value T) string { return strconv.FormatUint(uint64(value), 10) }
 
-func (r *entryReport) getCells() []string {
-	return []string{
-		formatUint(r.Height), formatUint(r.Index), r.Time, formatUint(r.Account), r.Direction, r.Amount, r.Asset, r.Counterparty, r.Firm, r.Reference,
-	}
+// formatCells returns a slice that its next call overwrites.
+func (f *entryFormatter) formatCells(entry *client.Entry) []string {
+	r := f.newReport(entry)
+	f.cells = append(f.cells[:0],
+		formatUint(r.Height), formatUint(r.Index), r.Time, formatUint(r.Account), r.Direction, r.Amount, r.Asset, r.Counterparty, r.Firm, r.Reference)
+	return f.cells
 }

@@ -185,12 +185,13 @@ func mayBeOutage(err error, hasRead bool) bool {
 
 // newEntryWriter returns a function that writes and flushes entries.
 func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) error {
+	var formatter entryFormatter
 	if f.isJSON {
 		writer := bufio.NewWriterSize(output, 256<<10)
 		encoder := json.NewEncoder(writer)
 		return func(entries []client.FeedEntry) error {
 			for index := range entries {
-				if err := encoder.Encode(newEntryReport(&entries[index].Entry)); err != nil {
+				if err := encoder.Encode(formatter.newReport(&entries[index].Entry)); err != nil {
 					return err
 				}
 			}
@@ -200,8 +201,7 @@ func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) e
 	writer := tablefile.NewWriter(output, entryColumns...)
 	return func(entries []client.FeedEntry) error {
 		for index := range entries {
-			report := newEntryReport(&entries[index].Entry)
-			writer.WriteRow(report.getCells()...)
+			writer.WriteRow(formatter.formatCells(&entries[index].Entry)...)
 		}
 		return writer.Flush()
 	}

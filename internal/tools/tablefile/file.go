@@ -81,6 +81,16 @@ func ListUnmarkedTexts(cell string) []string {
 	return texts
 }
 
+// hasSeparator is far cheaper than innerFormulaPattern, which matches only if it holds.
+func hasSeparator(cell string) bool {
+	for index := range len(cell) {
+		if cell[index] == ';' || cell[index] <= '\r' {
+			return true
+		}
+	}
+	return false
+}
+
 func needsLeadingMark(cell string) bool {
 	return cell != "" && (cell[0] == '\t' || cell[0] == '\r' || (strings.IndexByte(` "=+-@`, cell[0]) >= 0 && formulaPattern.MatchString(cell)))
 }
@@ -103,7 +113,7 @@ func NewWriter(output io.Writer, columnNames ...string) *Writer {
 func (w *Writer) WriteRow(cells ...string) {
 	w.cells = append(w.cells[:0], cells...)
 	for index, cell := range cells {
-		if strings.ContainsAny(cell, ";\t\r\n") {
+		if hasSeparator(cell) {
 			w.cells[index] = innerFormulaPattern.ReplaceAllString(cell, "${1}\u00b4${2}")
 		}
 		if needsLeadingMark(cell) {
