@@ -28,7 +28,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	n.spareCapacity.isCongested.Store(new(batchBundler.IsCongested))
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index,
-		Statements: n.statements, Replayer: n.newReplayer(),
+		IsFollower: n.home.ValidatorKey == nil, Statements: n.statements, Replayer: n.newReplayer(),
 		VerifyBatches: n.replica.Signatures.VerifyBatches, Bundler: batchBundler, Evidence: n.replica.Evidence,
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, GetQuorumDelay: n.prober.GetQuorumDelay,
@@ -41,7 +41,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
 		Certificate: n.certificate, PublicAddresses: settings.PublicAddresses, Logger: n.logger, Registerer: n.metrics.registry,
-		IsCongested: batchBundler.IsCongested,
+		IsCongested: batchBundler.IsCongested, IsFollower: dependencies.IsFollower,
 	})
 }
 

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// radixBits keeps the write positions of one pass of the sort within the L2 cache.
-	radixBits = 11
+	maxInsertionSortLength = 24
 	// filterChunkLength keeps the entries that wait for their owners within the L1 cache.
 	filterChunkLength = 256
 )
@@ -109,32 +108,52 @@ func (f *entryFilter) selectOwner(owner int32) {
 	}
 }
 
-// sortEntries is a stable radix sort by account, over the bits in which the accounts differ.
 func (b *buffer) sortEntries() {
-	var differingBits uint64
-	for index := range b.entries {
-		differingBits |= uint64(b.entries[index].account ^ b.entries[0].account)
+	b.scratch = slices.Grow(b.scratch[:0], len(b.entries))[:len(b.entries)]
+	sortByAccount(b.entries, b.scratch)
+}
+
+// sortByAccount is a stable radix sort from the highest bit in which the accounts differ, so that only its first pass leaves the cache.
+func sortByAccount(entries, scratch []entry) {
+	if len(entries) <= maxInsertionSortLength {
+		for next := 1; next < len(entries); next++ {
+			moved, index := entries[next], next
+			for ; index > 0 && entries[index-1].account > moved.account; index-- {
+				entries[index] = entries[index-1]
+			}
+			entries[index] = moved
+		}
+		return
 	}
-	const digitMask = 1<<radixBits - 1
-	for differingBits != 0 {
-		shift := bits.TrailingZeros64(differingBits) & 63
-		differingBits &^= digitMask << shift
-		unsorted, sorted := b.entries, slices.Grow(b.scratch[:0], len(b.entries))[:len(b.entries)]
-		var offsets [digitMask + 1]uint32
-		for index := range unsorted {
-			offsets[unsorted[index].account>>shift&digitMask]++
-		}
-		var offset uint32
-		for digit, count := range &offsets {
-			offsets[digit], offset = offset, offset+count
-		}
-		for index := range unsorted {
-			digit := unsorted[index].account >> shift & digitMask
-			sorted[offsets[digit]] = unsorted[index]
-			offsets[digit]++
-		}
-		b.entries, b.scratch = sorted, unsorted
+	var differingBits types.AccountID
+	for index := range entries {
+		differingBits |= entries[index].account ^ entries[0].account
 	}
+	if differingBits == 0 {
+		return
+	}
+	shift := max(bits.Len64(uint64(differingBits))-8, 0) & 63
+	var offsets [256]uint32
+	for index := range entries {
+		offsets[byte(entries[index].account>>shift)]++
+	}
+	var start uint32
+	for digit, count := range &offsets {
+		offsets[digit], start = start, start+count
+	}
+	for index := range entries {
+		digit := byte(entries[index].account >> shift)
+		scratch[offsets[digit]] = entries[index]
+		offsets[digit]++
+	}
+	start = 0
+	for _, end := range &offsets {
+		if end-start > 1 {
+			sortByAccount(scratch[start:end], entries[start:end])
+		}
+		start = end
+	}
+	copy(entries, scratch[:len(entries)])
 }
 
 // groupEntries calls add for the postings of entries, which are sorted. Each call overwrites the same posting.

@@ -3,7 +3,6 @@ package statements
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -53,7 +52,7 @@ func (x *Index) classifyFiles() (needed, unneeded []*file) {
 	return needed, slices.DeleteFunc(others, func(f *file) bool { return !isReplaced(f) })
 }
 
-// getTier rises by one with each factor of limits.mergeFileCount. A full buffer of 4 entries a posting is at the start of tier 0.
+// getTier rises by one with each factor of limits.mergeFileCount. Merged full buffers reach tier 1 with up to 4 entries a posting.
 func (x *Index) getTier(f *file) (tier int) {
 	size := f.postingCount + uint64(f.heights.Last-f.heights.First)
 	for limit := uint64(x.limits.bufferEntryCount * x.limits.mergeFileCount / 4); size >= limit; limit *= uint64(x.limits.mergeFileCount) {
@@ -138,13 +137,13 @@ func (x *Index) mergeTables(ctx context.Context, files []*file, getTable func(*f
 		}
 		skippedHeight = f.heights.Last
 	}
-	for postingCount := 0; len(inputs) > 0; {
-		index, account := 0, types.AccountID(math.MaxUint64)
-		for candidate := len(accounts) - 1; candidate >= 0; candidate-- {
-			if accounts[candidate] <= account {
-				index, account = candidate, accounts[candidate]
-			}
+	for index, account, postingCount := 0, types.AccountID(0), 0; len(inputs) > 0; {
+		offset := slices.Index(accounts[index:], account)
+		if offset < 0 {
+			index, account = 0, slices.Min(accounts)
+			continue
 		}
+		index += offset
 		input, hasMore := &inputs[index], true
 		for ; hasMore && input.account == account; hasMore = input.advance() {
 			if input.height > input.skippedHeight {
