@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Settles payments, archives and prunes them, gets and verifies a receipt for a pruned transfer, rebuilds
-# a node from its archive, and shows that damage is named. Needs zuvaro on PATH. See docs/storage.md.
+# a node from its archive, and shows that damage is named and repaired. Needs zuvaro on PATH. See docs/storage.md.
 set -euo pipefail
 
 payments=$(cd "$(dirname "$0")/../payments" && pwd)/payments.csv
@@ -56,11 +56,12 @@ expect_invalid() {
 
 echo "== 1. Start four validators that archive every 10 heights and keep 20 on disk"
 # Pruning also waits for evidence to expire and for a snapshot, so those intervals are short too.
+# The validators keep all statements, because this cluster has no follower.
 zuvaro devnet up --dir "$devnet" --block-interval 100ms --epoch-length 16 --reference-window 40 \
   --parameter evidence_max_age_heights=20 --parameter evidence_max_age_ms=2000 \
   --set consensus.snapshot_interval=10 --set storage.log_segment_bytes=16384 \
   --set archive.location=archive --set archive.segment_heights=10 \
-  --set archive.snapshot_interval_heights=20 --set archive.retain_heights=20
+  --set archive.snapshot_interval_heights=20 --set archive.retain_heights=20 --set index.prune_statements=false
 
 echo "== 2. Settle the payments"
 zuvaro transfer submit "$payments" --devnet "$devnet" --out "$work/first.csv"
@@ -115,5 +116,9 @@ printf '%b' "\\x$(printf %02x $((byte ^ 1)))" | dd of="$work/copy/$segment" bs=1
 expect_invalid "$work/copy" 11 "$segment"
 rm "$work/copy/$segment"
 expect_invalid "$work/copy" 11 "$segment"
+
+echo "== 9. Repair the copy from another firm's archive"
+zuvaro archive repair --genesis "$genesis" --from "$devnet/nodes/v001/archive" "$work/copy"
+zuvaro archive verify --genesis "$genesis" "$work/copy"
 
 echo "Every check passed."
