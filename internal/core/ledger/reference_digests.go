@@ -110,6 +110,10 @@ func convertWindowEntries(windowEntries entryList, results *Results) (entries Re
 	for _, count := range counts {
 		entries = append(entries, make([]referencelog.Entry, 0, count))
 	}
+	for index := range results.getExpiredRowCount() {
+		row, list := results.effects[index], entries.getList(results.effects[index].Firm)
+		*list = AppendQueryEntries(*list, row.Firm, row.GetReferenceQuery(), index)
+	}
 	for entry := 1; entry < windowEntries.getCount(); entry++ {
 		if key, index := windowEntries.getKey(entry), windowEntries.getOutcomeIndex(entry); !key.isBatchKey() && results.statuses[index].UsesReference() {
 			entries[key.getFirm()] = append(entries[key.getFirm()], key.getLogEntry(index))
@@ -131,14 +135,15 @@ func AppendQueryEntries(entries []referencelog.Entry, firm types.FirmID, query t
 }
 
 // ListReferenceEntries returns the block's entries in the logs of the selected firms. isLegacy says that it is below
-// ReferenceDigests.FirstHeight. Each row of a posted group then has entries, because a pending post of Protocol1 has none for its rows.
+// ReferenceDigests.FirstHeight. A pending post of Protocol1 has no entries for its rows, so each row that ends a group then has
+// entries, and later each expired row.
 func (r *Results) ListReferenceEntries(isSelected func(types.FirmID) bool, isLegacy bool) (entries ReferenceEntries) {
 	addEntries := func(firm types.FirmID, query types.ReferenceQuery, index int) {
 		list := entries.getList(firm)
 		*list = AppendQueryEntries(*list, firm, query, index)
 	}
 	for index, outcome := range r.GetFirmOutcomes(isSelected) {
-		isEffect := r.effects[index] != nil
+		isEffect := index >= r.getExpiredRowCount() && r.effects[index] != nil
 		if !outcome.Status.UsesReference() || (isEffect && (!isLegacy || outcome.Kind != types.TransferOutcome)) {
 			continue
 		}

@@ -22,6 +22,8 @@ type firstUse struct {
 	outcome *provenOutcome
 	// isCompared says that the node has read the outcome and compared it with the row.
 	isCompared bool
+	// isUnconfirmed says that the position is only probable until isCompared.
+	isUnconfirmed bool
 }
 
 // proveBatch decides a batch whose outcomes start at index first of block.
@@ -125,14 +127,14 @@ func groupRowsByFirm(batches []*types.Batch, isSelected func(row int) bool) map[
 // findFirstUses returns, by ascending height, the uses that this node knows of the references of the selected rows.
 func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelected func(row int) bool) (uses []firstUse, err error) {
 	for firm, rows := range groupRowsByFirm([]*types.Batch{batch}, isSelected) {
-		positions, _, err := s.getLocalReferences().FindPositions(ctx, firm, rows.queries)
+		found, _, err := s.getLocalReferences().FindChainUses(ctx, firm, rows.queries)
 		if err != nil {
 			return nil, err
 		}
-		for index, position := range positions {
+		for index, use := range found {
 			// An action has one row, for which the first answer counts.
-			if position.Height != 0 && (batch.Kind != types.ActionBatch || len(uses) == 0) {
-				uses = append(uses, firstUse{row: int(rows.locations[index].row), position: position})
+			if use.Height != 0 && (batch.Kind != types.ActionBatch || len(uses) == 0) {
+				uses = append(uses, firstUse{row: int(rows.locations[index].row), position: use.Position, isUnconfirmed: use.IsUnconfirmed})
 			}
 		}
 	}

@@ -21,10 +21,10 @@ func (s *service) waitForHeight(ctx context.Context, height types.Height) error 
 	return waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error { return s.History.WaitForHeight(ctx, height) })
 }
 
-// waitForIndex waits at most getCatchUpTimeout until the index reaches height.
-func (s *service) waitForIndex(ctx context.Context, height types.Height) error {
-	if waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error { return s.Index.WaitUntilCovered(ctx, height) }) != nil {
-		return newError(codeNodeBehind, "the index has reached height %d, the request needs %d", s.Index.GetCoverage().Last, height)
+// waitForIndex waits at most getCatchUpTimeout until the index of firm reaches height.
+func (s *service) waitForIndex(ctx context.Context, firm types.FirmID, height types.Height) error {
+	if waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error { return s.Index.WaitForCoverage(ctx, firm, height) }) != nil {
+		return newError(codeNodeBehind, "the index has reached height %d, the request needs %d", s.Index.GetCoverage(firm), height)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
@@ -100,7 +100,7 @@ func (s *service) classifyError(err error) *apiError {
 		return newError(codeHistoryUnavailable, "%v", err)
 	case errors.Is(err, statements.ErrNotKept):
 		return newError(codeHistoryUnavailable, "%v; a follower that indexes the firm keeps statements for all time", err)
-	case errors.Is(err, history.ErrBehind), errors.Is(err, statements.ErrPending), errors.Is(err, index.ErrUnavailable),
+	case errors.Is(err, history.ErrBehind), errors.Is(err, statements.ErrPending), errors.Is(err, referencetable.ErrUnavailable),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return newError(codeNodeBehind, "node at height %d cannot answer yet: %v", s.History.GetHeight(), err)
 	case slices.ContainsFunc(resourceErrors, func(cause error) bool { return errors.Is(err, cause) }):

@@ -18,7 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
@@ -40,7 +40,7 @@ type Dependencies struct {
 	History     *history.History
 	LightClient *verify.LightClient
 	// Index is nil on a node that indexes no firm.
-	Index *index.Index
+	Index *referencetable.Tables
 	// PredecessorFiles lists no reference unless the chain is a successor.
 	PredecessorFiles references.PredecessorFiles
 	// FetchReferenceUses is references.Service.FetchUses.

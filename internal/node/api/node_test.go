@@ -22,7 +22,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -100,8 +100,10 @@ func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure .
 	node.ChainID = node.Genesis.GetChainID()
 	node.store = chaintest.Must(store.Open(crashfs.New(), "store", store.Options{}))
 	state := node.NewState()
-	referenceIndex := chaintest.Must(index.Open(index.Config{
-		Directory: t.TempDir(), Store: node.store, Genesis: node.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
+	blockHistory := history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond})
+	referenceIndex := chaintest.Must(referencetable.Open(referencetable.Config{
+		FS: crashfs.New(), Directory: "references", Store: node.store, State: state, History: blockHistory,
+		Scope: referencetable.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
 	}))
 	statementIndex := statements.Open(statements.Config{
 		FileSystem: crashfs.New(), Directory: "statements", Store: node.store, IndexesFirm: referenceIndex.IndexesFirm, FindOwners: state.FindOwners, IsPruned: true,
@@ -110,7 +112,7 @@ func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure .
 	node.dependencies = Dependencies{
 		State: state, Index: referenceIndex, Statements: statementIndex,
 		LightClient:      chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
-		History:          history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
+		History:          blockHistory,
 		VerifyBatches:    signatures.NewVerifier(node.Genesis.GetChainID()).VerifyBatches,
 		WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
 		FetchReferenceUses: func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error) {

@@ -259,7 +259,7 @@ func TestNodeWithAGapSaysSoInsteadOfOmittingEntries(t *testing.T) {
 	height := synced.Block.GetHeight()
 	node.check(node.store.ResetTip(store.Commit{Header: synced.Block.Header, NextContext: synced.NextView.Context}))
 	node.dependencies.History.HandleSnapshot(height)
-	node.commitBatches(node.SignTransfers(0, height, newTransfer(0, 1, 1, "stored")))
+	node.confirmHeight(node.commitUnconfirmed(node.SignTransfers(0, height, newTransfer(0, 1, 1, "stored"))).Block.GetHeight())
 
 	token, firm := node.signFirmToken(0), chaintest.GetFirmName(0)
 	_, statementError := callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{}, token)

@@ -157,7 +157,7 @@ func TestReferenceWindowExtendsALaggingIndexWithoutAGap(t *testing.T) {
 	// The state commits blocks that the index never receives.
 	chaintest.CommitBatches(service.State, node.SignTransfers(0, 1, newTransfer(0, 1, 1, "a")))
 	for height := types.Height(2); height < 2*testReferenceWindow; height++ {
-		positions, covered, err := service.getLocalReferences().FindPositions(t.Context(), 0, []types.ReferenceQuery{{Reference: "a"}})
+		positions, covered, err := service.getLocalReferences().FindChainUses(t.Context(), 0, []types.ReferenceQuery{{Reference: "a"}})
 		node.check(err)
 		if covered.Contains(2) && positions[0].Height != 2 {
 			t.Fatalf("at height %d the coverage %v includes the use at height 2, but the position is %v", height, covered, positions[0])

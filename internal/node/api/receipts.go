@@ -106,12 +106,12 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 		return types.Position{}, newError(codePermissionDenied, "only firm %q and auditors can look up its references", request.Firm)
 	}
 	queries := []types.ReferenceQuery{{Reference: request.Reference}}
-	positions, _, err := s.findReferencesUpTo(ctx, firm, queries, 0)
+	uses, _, err := s.findReferencesUpTo(ctx, firm, queries, 0)
 	if err != nil {
 		return types.Position{}, err
 	}
-	if positions[0].Height != 0 {
-		return positions[0], nil
+	if uses[0].Height != 0 {
+		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
 	}
 	file, isFileMissing := s.PredecessorFiles.GetFile(firm)
 	if file != nil {
@@ -127,12 +127,12 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 	if err != nil {
 		return types.Position{}, err
 	}
-	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, height)
+	uses, covered, err := s.findReferencesUpTo(ctx, firm, queries, height)
 	switch {
 	case err != nil:
 		return types.Position{}, err
-	case positions[0].Height != 0:
-		return positions[0], nil
+	case uses[0].Height != 0:
+		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
 	case isFileMissing:
 		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not on this chain, and this node lacks the firm's reference file of the earlier chain", request.Reference)
 	case covered.First > 1:

@@ -113,7 +113,7 @@ func (f *firmCheck) recordUses() {
 			check.predecessorRows = append(check.predecessorRows, int(location.row))
 		}
 		if use.Height != 0 {
-			check.uses = append(check.uses, firstUse{row: int(location.row), position: use.Position})
+			check.uses = append(check.uses, firstUse{row: int(location.row), position: use.Position, isUnconfirmed: use.IsUnconfirmed})
 		}
 	}
 	for _, batchIndex := range f.batchIndexes {
@@ -141,6 +141,10 @@ func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatc
 		c.proveFirstUses(ctx, batch, uses)
 		use, spelling := uses[index], ""
 		reference := batch.GetRowReference(use.row)
+		if use.isUnconfirmed && !use.isCompared {
+			return newError(codeHistoryUnavailable, "reference %+q of row %d was probably used at height %d, whose block this node cannot read now; "+
+				"%d of %d rows are affected, and this node submitted none", reference, use.row, use.position.Height, len(uses), batch.GetRowCount())
+		}
 		if use.outcome != nil && use.outcome.GetReference() != reference {
 			spelling = fmt.Sprintf(" as its lookalike %+q", use.outcome.GetReference())
 		}

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -42,9 +42,9 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return nil, newError(codeInvalidRequest, "%v", err)
 	}
-	extendedHeight := s.Index.GetExtendedHeight(firm)
+	indexedHeight := s.Index.GetCoverage(firm)
 	// Execution misses lookalikes of a use in an earlier protocol, so no checked height may leave one out.
-	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, max(types.Height(message.MinHeight), s.State.GetLastOutdatedHeight()))
+	uses, covered, err := s.findReferencesUpTo(ctx, firm, queries, max(types.Height(message.MinHeight), s.State.GetLastOutdatedHeight()))
 	if err != nil {
 		return nil, err
 	}
@@ -53,17 +53,17 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 		response.CheckedHash = hash[:]
 	}
 	if !slices.ContainsFunc(queries, func(query types.ReferenceQuery) bool { return query.Terms == 0 }) {
-		if response.ReferenceRule = types.ReferenceRule; covered.Last <= extendedHeight {
+		if response.ReferenceRule = types.ReferenceRule; covered.Last <= indexedHeight {
 			response.ReferenceRule = types.ExtendedReferenceRule
 		}
 	}
-	for index, position := range positions {
-		if position.Height != 0 {
+	for index, use := range uses {
+		if use.Height != 0 {
 			response.UsedReferences = append(response.UsedReferences,
-				&zuvarov1.UsedReference{ReferenceIndex: uint32(index), Position: convertPosition(position)})
+				&zuvarov1.UsedReference{ReferenceIndex: uint32(index), Position: convertPosition(use.Position), IsUnconfirmed: use.IsUnconfirmed})
 		}
 	}
-	if len(positions) > 0 && len(response.UsedReferences) == len(positions) {
+	if len(uses) > 0 && len(response.UsedReferences) == len(uses) {
 		if err := getCall(ctx).continueAsRead(ctx); err != nil {
 			return nil, err
 		}
@@ -94,7 +94,12 @@ func parseReferenceQueries(message *zuvarov1.CheckReferencesRequest) ([]types.Re
 }
 
 func (s *service) getLocalReferences() references.Local {
-	return references.Local{State: s.State, Index: s.Index, PredecessorFiles: s.PredecessorFiles}
+	return references.Local{State: s.State, Index: s.Index, PredecessorFiles: s.PredecessorFiles, WaitForArchive: waitForArchiveWithoutTurn}
+}
+
+// waitForArchiveWithoutTurn is a referencetable.ArchiveWaiter. If it gets no turn afterwards, the call has ended.
+func waitForArchiveWithoutTurn(ctx context.Context, wait func()) {
+	_ = waitWithoutTurn(ctx, archiveTimeout, func(context.Context) error { wait(); return nil })
 }
 
 func (s *service) checkIndexesFirm(firm types.FirmID) error {
@@ -104,9 +109,9 @@ func (s *service) checkIndexesFirm(firm types.FirmID) error {
 	return nil
 }
 
-// findReferencesUpTo is references.Local.FindPositions with a covered range that reaches height.
+// findReferencesUpTo is references.Local.FindChainUses with a covered range that reaches height.
 func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height,
-) (positions []types.Position, covered store.Range, err error) {
+) (uses []references.Use, covered store.Range, err error) {
 	for _, query := range queries {
 		if err := types.ValidateReference(query.Reference); err != nil {
 			return nil, store.Range{}, newError(codeInvalidRequest, "%v", err)
@@ -115,14 +120,31 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, que
 	if err := s.waitForHeight(ctx, height); err != nil {
 		return nil, store.Range{}, err
 	}
-	if positions, covered, err = s.getLocalReferences().FindPositions(ctx, firm, queries); err != nil || covered.Last >= height {
-		return positions, covered, err
+	if uses, covered, err = s.getLocalReferences().FindChainUses(ctx, firm, queries); err != nil || covered.Last >= height {
+		return uses, covered, err
 	}
-	if err := s.waitForIndex(ctx, height); err != nil {
+	if err := s.waitForIndex(ctx, firm, height); err != nil {
 		return nil, covered, err
 	}
-	if positions, covered, err = s.getLocalReferences().FindPositions(ctx, firm, queries); err == nil && covered.Last < height {
-		err = index.ErrUnavailable // The index was opened again after the wait.
+	if uses, covered, err = s.getLocalReferences().FindChainUses(ctx, firm, queries); err == nil && covered.Last < height {
+		err = referencetable.ErrUnavailable // Damage was found after the wait.
 	}
-	return positions, covered, err
+	return uses, covered, err
+}
+
+// getConfirmedPosition returns the position of use. An unconfirmed one gets the longer timeout of any read of a block.
+func (s *service) getConfirmedPosition(ctx context.Context, firm types.FirmID, query types.ReferenceQuery, use references.Use) (types.Position, error) {
+	if !use.IsUnconfirmed {
+		return use.Position, nil
+	}
+	block, err := s.readBlock(ctx, use.Height)
+	if err != nil {
+		return types.Position{}, err
+	}
+	if int(use.Index) < block.Results.GetOutcomeCount() {
+		if outcome := block.Results.GetOutcome(int(use.Index)); outcome.Firm == firm && query.IsUsedBy(&outcome) {
+			return use.Position, nil
+		}
+	}
+	return types.Position{}, newError(codeNodeBehind, "this node could not read all probable uses of reference %q in time; retry", query.Reference)
 }

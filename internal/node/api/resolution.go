@@ -58,16 +58,16 @@ func (s *service) findIndexedResolution(ctx context.Context, outcome *types.Outc
 		return first, err
 	}
 	// The group may have been evicted after height.
-	if err := s.waitForIndex(ctx, max(height, s.State.GetView().GetHeight()-1)); err != nil {
+	if err := s.waitForIndex(ctx, outcome.Firm, max(height, s.State.GetView().GetHeight()-1)); err != nil {
 		return first, err
 	}
-	position, covered, err := s.Index.FindResolution(outcome.Firm, outcome.GetReference())
+	position, coveredHeight, err := s.Index.FindResolution(ctx, outcome.Firm, outcome.GetReference(), waitForArchiveWithoutTurn)
 	switch {
 	case err != nil || position.Height != 0:
 		return position, err
-	case !covered.Contains(first.Height) || covered.Last < height:
-		return first, newError(codeHistoryUnavailable, "the group of reference %q was posted at height %d, and this node has indexed heights %d to %d",
-			outcome.GetReference(), first.Height, covered.First, covered.Last)
+	case coveredHeight < max(first.Height, height):
+		return first, newError(codeHistoryUnavailable, "the group of reference %q was posted at height %d, and this node has indexed up to height %d",
+			outcome.GetReference(), first.Height, coveredHeight)
 	}
 	return first, nil
 }

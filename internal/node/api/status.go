@@ -23,7 +23,7 @@ func (s *service) GetStatus(_ context.Context, request *connect.Request[zuvarov1
 		response.IsReady, response.NotReadyReason = false, err.Error()
 	}
 	if s.Index != nil {
-		response.IndexedRange = convertRange(s.Index.GetCoverage())
+		response.IndexedRange = convertRange(s.Index.GetIndexedRange())
 		for _, firm := range s.State.GetFirms() {
 			if s.Index.IndexesFirm(firm.ID) {
 				response.IndexedFirms = append(response.IndexedFirms, firm.Name)

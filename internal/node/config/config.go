@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 )
 
 // FormatVersion is the version of config.toml that this program reads and writes.
@@ -104,7 +104,7 @@ func NewDefault() Config {
 		Consensus:     newDefaultConsensusConfig(),
 		API:           APIConfig{ListenAddress: "127.0.0.1:7401"},
 		Metrics:       MetricsConfig{ListenAddress: "127.0.0.1:7402"},
-		Index:         IndexConfig{CacheBytes: index.DefaultCacheBytes},
+		Index:         IndexConfig{CacheBytes: referencetable.DefaultCacheBytes},
 		Storage:       newDefaultStorageConfig(),
 		Archive:       archive.NewDefaultSettings(),
 		Log:           LogConfig{Level: "info", Format: "text"},

@@ -201,7 +201,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	observation.HasUnmarkedLock = status.HasUnmarkedLock
 	observation.HasOverdueBundle = n.checkBundles() != nil
 	observation.IsIndexClosed = n.index.GetFailure() != nil
-	observation.IsIndexIncomplete = n.checkIndex() != nil
+	observation.IsIndexIncomplete = n.checkAllIndexes() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.IsArchiveUnchecked = len(n.listUncheckedHeights()) > 0
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()

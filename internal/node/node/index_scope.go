@@ -2,18 +2,23 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// scopeCheckInterval is the time after which the index follows a change of the validators or the firms.
-const scopeCheckInterval = 250 * time.Millisecond
+const (
+	// scopeCheckInterval is the time after which the index follows a change of the validators or the firms.
+	scopeCheckInterval = 250 * time.Millisecond
+	// maxIndexLagHeights exceeds the heights that an index loses in a crash.
+	maxIndexLagHeights = 512
+)
 
 // findOwnValidator returns this node's entry and its set, or nils. A node on the roster thus builds its index
 // before it enters the current set. A node that has left both, or is still at the genesis, may be in no set.
@@ -35,9 +40,9 @@ func (n *node) getValidatorName() string {
 }
 
 // getIndexScope returns the scope under the current state, and the names in index.firms that this state does not know.
-func (n *node) getIndexScope() (scope index.Scope, unknownNames []string) {
+func (n *node) getIndexScope() (scope referencetable.Scope, unknownNames []string) {
 	settings := &n.home.Config.Index
-	scope = index.Scope{AllFirms: settings.AllFirms, SkipsOwnFirm: settings.SkipOwnFirm, KeepsStoredFirms: n.home.ValidatorKey != nil}
+	scope = referencetable.Scope{AllFirms: settings.AllFirms, SkipsOwnFirm: settings.SkipOwnFirm, KeepsStoredFirms: n.home.ValidatorKey != nil}
 	if validator, validators := n.findOwnValidator(); validator != nil {
 		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
 			scope.Node = new(validators.GetIndexNode(validator, firm.ID))
@@ -55,7 +60,7 @@ func (n *node) getIndexScope() (scope index.Scope, unknownNames []string) {
 
 // followIndexScope keeps the index and the predecessor's files in step with the state until ctx ends.
 func (n *node) followIndexScope(ctx context.Context) {
-	var appliedScope index.Scope
+	var appliedScope referencetable.Scope
 	for wait.ForDelay(ctx, scopeCheckInterval) == nil {
 		if scope, _ := n.getIndexScope(); !reflect.DeepEqual(scope, appliedScope) {
 			appliedScope = scope
@@ -74,4 +79,28 @@ func (n *node) loadPredecessorFiles() {
 		}
 		return isNew
 	}, n.logger)
+}
+
+// checkIndex fails while this node cannot check the references of its own firm, or without one, those of any indexed firm.
+// Another firm that is newly assigned to a validator thus does not make it unready.
+func (n *node) checkIndex() error {
+	if scope, _ := n.getIndexScope(); scope.Node != nil && n.index.IndexesFirm(scope.Node.Firm) {
+		return n.checkIndexCoverage(n.index.GetCoverage(scope.Node.Firm))
+	}
+	return n.checkAllIndexes()
+}
+
+// checkAllIndexes fails while this node cannot check the references of an indexed firm.
+func (n *node) checkAllIndexes() error { return n.checkIndexCoverage(n.index.GetLowestCoverage()) }
+
+func (n *node) checkIndexCoverage(coveredHeight types.Height) error {
+	if err := n.index.GetFailure(); err != nil {
+		return fmt.Errorf("the index is closed: %w", err)
+	}
+	// The first heights of a new chain are no rebuild.
+	height, isEmpty := n.replica.State.GetView().GetHeight()-1, coveredHeight == 0 && (n.startHeight > 0 || len(n.index.ListGaps()) > 0)
+	if isEmpty || coveredHeight+maxIndexLagHeights < height {
+		return fmt.Errorf("indexing: the index covers %d of %d heights", coveredHeight, height)
+	}
+	return nil
 }

@@ -14,8 +14,6 @@ import (
 const (
 	// backfillStallTime without a backfilled height means that no peer supplies one.
 	backfillStallTime = 30 * time.Second
-	// maxIndexLagHeights exceeds the heights that an index loses in a crash.
-	maxIndexLagHeights = 512
 	// maxDescribedRanges bounds the ranges in a message.
 	maxDescribedRanges = 4
 )
@@ -61,21 +59,6 @@ func (n *node) checkBlocks() error {
 	}
 	if len(unchecked) > 0 {
 		return fmt.Errorf("waiting for the archive: this node may lack the pruned heights %s", describeHeights(unchecked))
-	}
-	return nil
-}
-
-// checkIndex fails while the index is closed or lacks heights of a firm, whose references the node then cannot check.
-func (n *node) checkIndex() error {
-	if err := n.index.GetFailure(); err != nil {
-		return fmt.Errorf("the index is closed: %w", err)
-	}
-	height := n.replica.State.GetView().GetHeight() - 1
-	covered := n.index.GetCoverage()
-	// The first heights of a new chain are no rebuild.
-	isEmpty := covered.Last == 0 && n.startHeight > 0
-	if isEmpty || covered.First > 1 || covered.Last+maxIndexLagHeights < height {
-		return fmt.Errorf("indexing: the index covers heights %d to %d, of 1 to %d", covered.First, covered.Last, height)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -69,7 +69,7 @@ type node struct {
 	network     *p2p.Network
 	replica     *replica.Replica
 	history     *history.History
-	index       *index.Index
+	index       *referencetable.Tables
 	// statements is nil unless the node serves them.
 	statements *statements.Index
 	// predecessorFiles and referenceService check the references of submissions.
@@ -167,6 +167,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.index.Close()) }()
+	n.replica.Syncer.StartShardTransfer(n.index, nil)
 	if n.openStatements(); n.statements != nil {
 		defer func() { err = errors.Join(err, n.statements.Close()) }()
 	}

@@ -4,9 +4,11 @@ import (
 	"path/filepath"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 )
 
 // openQueries opens what the API reads besides the state.
@@ -19,14 +21,16 @@ func (n *node) openQueries() (err error) {
 	if len(unknownNames) > 0 {
 		n.logger.Warn("index.firms names unknown firms, which are indexed once this node has committed their admission", "firms", unknownNames)
 	}
-	indexConfig := index.Config{
-		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
-		CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
+	directory := filepath.Join(n.home.Config.DataDirectory, "index")
+	tablesConfig := referencetable.Config{
+		FS: vfs.OS{}, Directory: filepath.Join(directory, "references"), Store: n.replica.Store, State: n.replica.State, History: n.history,
+		Scope: scope, CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
+		GetAvailableDiskBytes: func() uint64 { availableBytes, _ := getDiskSpace(directory); return availableBytes },
 	}
-	if n.home.Config.Index.Statements || n.home.ValidatorKey == nil {
-		indexConfig.FindAccount = n.replica.State.GetAccount
+	if formerIndex := index.Open(directory, n.replica.State.GetView().ChainID, n.replica.Store, n.logger); formerIndex != nil {
+		tablesConfig.FormerIndex = formerIndex
 	}
-	n.index, err = index.Open(indexConfig)
+	n.index, err = referencetable.Open(tablesConfig)
 	return err
 }
 

@@ -6,7 +6,7 @@ import (
 	"context"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -14,6 +14,9 @@ import (
 // Use is the outcome that answers a query. The zero value means that there is none.
 type Use struct {
 	types.Position
+	// IsUnconfirmed says that the outcome at Position probably answers the query, but its block could not be read.
+	// The row must not pay, and is not known to have paid.
+	IsUnconfirmed bool
 	// IsOnPredecessor marks a use on a chain that this chain succeeds. Position is that of a use on this chain, which an earlier release may have allowed too.
 	IsOnPredecessor bool
 }
@@ -22,8 +25,10 @@ type Use struct {
 type Local struct {
 	State *chain.State
 	// Index is nil on a node that indexes no firm.
-	Index            *index.Index
+	Index            *referencetable.Tables
 	PredecessorFiles PredecessorFiles
+	// WaitForArchive may be nil.
+	WaitForArchive referencetable.ArchiveWaiter
 }
 
 // IndexesFirm reports whether firm is in the scope of the index.
@@ -31,59 +36,59 @@ func (l Local) IndexesFirm(firm types.FirmID) bool {
 	return l.Index != nil && l.Index.IndexesFirm(firm)
 }
 
-// FindPositions returns the position of the outcome that answers each of firm's queries, with height 0 if there
+// FindChainUses returns the use on this chain that answers each of firm's queries, with height 0 if there
 // is none in the covered range. For a row of a pending group, that outcome is the post.
-func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]types.Position, store.Range, error) {
-	positions, indexed, covered, err := l.findOutcomes(ctx, firm, queries)
+func (l Local) FindChainUses(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]Use, store.Range, error) {
+	uses, indexedHeight, covered, err := l.findOutcomes(ctx, firm, queries)
 	if err != nil {
 		return nil, covered, err
 	}
 	postedRows, postedHeight := l.State.ListPostedRows(firm)
-	if postedRows.MayLackRows() {
-		covered = indexed
+	if postedRows.MayLackRows() && covered.First == 1 {
+		covered.Last = indexedHeight
 	}
 	covered.Last = min(covered.Last, postedHeight)
 	var postQueries []types.ReferenceQuery
 	var postIndexes []int
 	for index, query := range queries {
-		if row, isPosted := postedRows.FindRow(query); isPosted && positions[index].Height == 0 {
-			if positions[index] = row.Position; row.Position.Height == 0 {
+		if row, isPosted := postedRows.FindRow(query); isPosted && uses[index].Height == 0 {
+			if uses[index].Position = row.Position; row.Position.Height == 0 {
 				postQueries, postIndexes = append(postQueries, types.ReferenceQuery{Reference: row.Group.Reference}), append(postIndexes, index)
 			}
 		}
 	}
 	if len(postQueries) == 0 {
-		return positions, covered, nil
+		return uses, covered, nil
 	}
-	postPositions, _, postsCovered, err := l.findOutcomes(ctx, firm, postQueries)
-	for offset, position := range postPositions {
-		positions[postIndexes[offset]] = position
+	posts, _, postsCovered, err := l.findOutcomes(ctx, firm, postQueries)
+	for offset, post := range posts {
+		uses[postIndexes[offset]] = post
 	}
-	return positions, store.Range{First: max(covered.First, postsCovered.First), Last: min(covered.Last, postsCovered.Last)}, err
+	return uses, store.Range{First: max(covered.First, postsCovered.First), Last: min(covered.Last, postsCovered.Last)}, err
 }
 
-// findOutcomes asks the index, whose range is indexed. The reference window of the state extends that to covered, so an
-// index that is a few blocks behind delays nobody. It does not over heights of an earlier protocol, whose lookalikes it misses.
-func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, indexed, covered store.Range, err error) {
+// findOutcomes asks the tables, which cover up to indexedHeight. The reference window of the state extends that to covered, so
+// tables that are a few blocks behind delay nobody. It does not over heights of an earlier protocol, whose lookalikes it misses.
+func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery,
+) (uses []Use, indexedHeight types.Height, covered store.Range, err error) {
 	heightBefore := l.State.GetView().GetHeight() - 1
-	var unsearchableHeight types.Height
+	uses = make([]Use, len(queries))
 	if l.IndexesFirm(firm) {
-		unsearchableHeight = l.Index.GetLastUnsearchableHeight(firm, queries)
+		candidates, err := l.Index.FindCandidates(ctx, firm, queries)
+		if err != nil {
+			return nil, 0, covered, err
+		}
+		for index, use := range l.Index.ConfirmUses(ctx, candidates, l.WaitForArchive) {
+			uses[index] = Use{Position: use.Position, IsUnconfirmed: use.IsUnconfirmed}
+		}
+		indexedHeight = candidates.CoveredHeight
 	}
-	if !l.IndexesFirm(firm) {
-		positions = make([]types.Position, len(queries))
-	} else if positions, indexed, err = l.Index.FindReferences(ctx, firm, queries); err != nil {
-		return nil, indexed, indexed, err
+	if covered = (store.Range{First: 1, Last: indexedHeight}); indexedHeight >= heightBefore {
+		return uses, indexedHeight, covered, nil
 	}
-	indexed.First = max(indexed.First, unsearchableHeight+1)
-	if indexed.Last >= heightBefore {
-		return positions, indexed, indexed, nil
-	}
-	for index, query := range queries {
-		if positions[index].Height == 0 {
-			if position, isUsed := l.State.FindReference(firm, query); isUsed {
-				positions[index] = position
-			}
+	for index, position := range l.State.FindReferences(firm, queries) {
+		if uses[index].Height == 0 {
+			uses[index].Position = position
 		}
 	}
 	// The window may have moved during the lookups, so its start is taken last. To judge a
@@ -91,24 +96,26 @@ func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []ty
 	lastOutdatedHeight := l.State.GetLastOutdatedHeight()
 	view := l.State.GetView()
 	window := types.Height(view.Parameters.ReferenceWindow)
-	if covered = indexed; indexed.Last >= max(max(view.GetHeight(), window)-window, lastOutdatedHeight) {
+	if lastMissedHeight := max(max(view.GetHeight(), window)-window, lastOutdatedHeight); indexedHeight >= lastMissedHeight {
 		covered.Last = heightBefore
+	} else if indexedHeight == 0 && lastMissedHeight < heightBefore && l.IndexesFirm(firm) {
+		// A caller then turns to another node, instead of waiting until this one has fetched the firm's log.
+		covered = store.Range{First: lastMissedHeight + 1, Last: heightBefore}
 	}
-	return positions, indexed, covered, nil
+	return uses, indexedHeight, covered, nil
 }
 
 // FindUses returns the known use for each of firm's queries. isComplete says that it misses none up to height,
 // on this chain or a predecessor. A failed index makes the answer incomplete.
 func (l Local) FindUses(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height) (uses []Use, isComplete bool) {
-	positions, covered, err := l.FindPositions(ctx, firm, queries)
+	uses, covered, err := l.FindChainUses(ctx, firm, queries)
 	if err != nil {
 		l.Index = nil
-		positions, covered, _ = l.FindPositions(ctx, firm, queries) // Only the index can fail.
+		uses, covered, _ = l.FindChainUses(ctx, firm, queries) // Only the index can fail.
 	}
 	file, isFileMissing := l.PredecessorFiles.GetFile(firm)
-	uses = make([]Use, len(queries))
-	for index, query := range queries {
-		uses[index] = Use{Position: positions[index], IsOnPredecessor: file != nil && file.CheckUnused(query) != nil}
+	for index := 0; file != nil && index < len(queries); index++ {
+		uses[index].IsOnPredecessor = file.CheckUnused(queries[index]) != nil
 	}
 	return uses, covered.First == 1 && covered.Last >= height && !isFileMissing
 }

@@ -206,11 +206,17 @@ type tally struct {
 
 func (t *tally) addAnswer(received response) {
 	uses, err := codec.Decode(received.body, t.request.readAnswer)
-	switch answer := string(received.body); {
+	switch {
 	case err != nil:
 	case received.firm == t.ownFirm:
 		t.uses, t.isOwnAnswer = uses, true
 	default:
+		// Whether a node can read a block is no part of the agreement.
+		confirmed := slices.Clone(uses)
+		for index := range confirmed {
+			confirmed[index].IsUnconfirmed = false
+		}
+		answer := string(t.request.appendAnswer(nil, confirmed))
 		t.firmsByAnswer[answer] = append(t.firmsByAnswer[answer], received.firm)
 		if t.uses == nil && t.rule.IsMetBy(t.firmsByAnswer[answer], 0) {
 			t.uses = uses

@@ -13,6 +13,8 @@ const (
 	maxRequestQueries = 4096
 	// headerSize covers the version, the kind and the id of the request.
 	headerSize = 10
+	// unconfirmedBit is set in the index of a query whose use is unconfirmed.
+	unconfirmedBit = 1 << 15
 )
 
 type messageKind uint8
@@ -30,7 +32,7 @@ func encodeHeader(kind messageKind, id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{messageVersion, byte(kind)}, id)
 }
 
-// request asks for the uses up to height, so that all honest nodes answer with the same bytes.
+// request asks for the uses up to height, so that all honest nodes name the same positions.
 type request struct {
 	firm    types.FirmID
 	height  types.Height
@@ -66,9 +68,12 @@ func (u Use) isUpTo(height types.Height) bool {
 func (r *request) appendAnswer(buffer []byte, uses []Use) []byte {
 	for index, use := range uses {
 		if use.Height > r.height {
-			use.Position = types.Position{}
+			use.Position, use.IsUnconfirmed = types.Position{}, false
 		}
 		if use.isUpTo(r.height) {
+			if use.IsUnconfirmed {
+				index |= unconfirmedBit
+			}
 			buffer = binary.BigEndian.AppendUint16(buffer, uint16(index))
 			buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(use.Height)), use.Index)
 		}
@@ -80,11 +85,12 @@ func (r *request) readAnswer(reader *codec.Reader) []Use {
 	uses := make([]Use, len(r.queries))
 	for next := 0; reader.GetRemainingCount() > 0 && reader.GetError() == nil; {
 		index, position := int(reader.ReadUint16()), types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()}
-		if index < next || index >= len(uses) || position.Height > r.height {
+		isUnconfirmed := index&unconfirmedBit != 0
+		if index &^= unconfirmedBit; index < next || index >= len(uses) || position.Height > r.height {
 			reader.Fail("query %d has a use at height %d, expected a query from %d to %d and a height up to %d", index, position.Height, next, len(uses)-1, r.height)
 			break
 		}
-		uses[index], next = Use{Position: position, IsOnPredecessor: position.Height == 0}, index+1
+		uses[index], next = Use{Position: position, IsUnconfirmed: isUnconfirmed, IsOnPredecessor: position.Height == 0}, index+1
 	}
 	return uses
 }

@@ -33,7 +33,7 @@ func (s *Service) getRequester(peer transport.PeerID) requester {
 	return requester{followerGroup: string(peer[:])}
 }
 
-// newLookupSlots returns two slots, which leaves half of the index's to clients. No tenant gets both.
+// newLookupSlots returns two slots, so that peers cannot take all cores from clients. No tenant gets both.
 func newLookupSlots() *fairshare.Arbiter {
 	return fairshare.New(fairshare.Config{Lanes: []fairshare.LaneConfig{{SlotCount: 1, SpareSlotCount: 1}}})
 }

@@ -3,6 +3,7 @@ package references
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -169,9 +170,12 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 	if err != nil {
 		return decline
 	}
-	defer turn.End(0)
+	endTurn := sync.OnceFunc(func() { turn.End(0) })
+	defer endTurn()
+	local := s.config.Local
+	local.WaitForArchive = func(_ context.Context, wait func()) { endTurn(); wait() }
 	budget.Spend(time.Since(s.startTime), queued.getCost(queryCount))
-	uses, isComplete := s.config.Local.FindUses(ctx, job.lookup.firm, job.lookup.queries, job.lookup.height)
+	uses, isComplete := local.FindUses(ctx, job.lookup.firm, job.lookup.queries, job.lookup.height)
 	if !isComplete {
 		return decline
 	}

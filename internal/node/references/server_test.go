@@ -16,7 +16,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -43,8 +44,9 @@ func startServer(t *testing.T) (*Service, responseChannel) {
 	}
 	fixture.ChainID = fixture.Genesis.GetChainID()
 	state, log := fixture.NewState(), chaintest.Must(store.Open(crashfs.New(), "store", store.Options{}))
-	referenceIndex := chaintest.Must(index.Open(index.Config{
-		Directory: t.TempDir(), Store: log, Genesis: fixture.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
+	referenceIndex := chaintest.Must(referencetable.Open(referencetable.Config{
+		FS: crashfs.New(), Directory: "references", Store: log, State: state, History: history.New(history.Config{Store: log}),
+		Scope: referencetable.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
 	}))
 	for _, reference := range []string{"a", "b"} {
 		referenceIndex.HandleCommit(chaintest.CommitBatches(state, fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, reference))))

@@ -1,125 +1,85 @@
 package index
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// coverage says which heights are indexed for which firms. It is never modified once it is published.
-type coverage struct {
-	// firms is the scope.
-	firms *firmSet
-	// groups are disjoint, and include every firm of the scope. A firm that has left the scope keeps its heights.
-	groups []firmGroup
-	// visitedHeights are those that were indexed under any scope, and heights those that all firms of the scope have.
-	visitedHeights, heights store.RangeSet
-}
+const (
+	// coverageTable has one key, whose value is the identity of the index, its last block and the heights of each group.
+	coverageTable = 'c'
+	// scopeTable has one key, whose value is a bitmap of the firms in the scope, and then one for each group.
+	scopeTable    = 's'
+	formatVersion = 4
+	bitmapBytes   = (math.MaxUint16 + 1) / 8
+)
 
 // firmGroup is a set of firms for which the same heights are indexed.
 type firmGroup struct {
-	firms     *firmSet
-	isInScope bool
-	heights   store.RangeSet
-	// unextendedHeights are those among heights that an earlier release indexed, without the keys of extended spellings and of pending rows.
-	unextendedHeights store.RangeSet
+	firms         types.Bitmap
+	coveredHeight types.Height
 }
 
-func (c *coverage) getFirmGroup(firm types.FirmID) firmGroup {
-	for _, group := range c.groups {
-		if group.firms.contains(firm) {
-			return group
+func computeIdentity(chainID types.Hash, hasStatements bool) types.Hash {
+	return crypto.HashTagged("zuvaro/index/v3", append(codec.AppendBool([]byte{formatVersion}, hasStatements), chainID[:]...))
+}
+
+// readGroups fails for the layout of release 0.3.0, which has no extended spellings.
+func readGroups(database *pebble.DB, chainID types.Hash, blockStore *store.Store) (groups []firmGroup, err error) {
+	coverage, coverageErr := readValue(database, coverageTable)
+	scope, scopeErr := readValue(database, scopeTable)
+	if err := errors.Join(coverageErr, scopeErr); err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(coverage)
+	if identity := types.ReadHash(reader); identity != computeIdentity(chainID, false) && identity != computeIdentity(chainID, true) {
+		return nil, errors.New("it is of another chain, or of a release before 0.4.0")
+	}
+	lastHeight, _, lastHash, _ := types.ReadHeight(reader), reader.ReadUint64(), types.ReadHash(reader), store.ReadRangeSet(reader)
+	for firms := range slices.Chunk(scope[min(len(scope), bitmapBytes):], bitmapBytes) {
+		group := firmGroup{firms: firms}
+		// The second set has the heights that lack the keys of extended spellings.
+		if heights := store.ReadRangeSet(reader).Subtract(store.ReadRangeSet(reader)); heights.Contains(1) {
+			group.coveredHeight = heights[0].Last
 		}
+		groups = append(groups, group)
 	}
-	return firmGroup{}
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	// An index can outlive its log, and the chain can then decide the lost heights again.
+	hash, err := findBlockHash(blockStore, lastHeight)
+	if err == nil && hash != lastHash {
+		err = errors.New("the log has another block")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("it ends at height %d: %w", lastHeight, err)
+	}
+	return groups, nil
 }
 
-// selectGroups returns a function that reports whether a firm is in the scope and in a selected group.
-func (c *coverage) selectGroups(isSelected func(firmGroup) bool) func(types.FirmID) bool {
-	groups := slices.DeleteFunc(slices.Clone(c.groups), func(group firmGroup) bool { return !group.isInScope || !isSelected(group) })
-	return func(firm types.FirmID) bool {
-		return slices.ContainsFunc(groups, func(group firmGroup) bool { return group.firms.contains(firm) })
+func findBlockHash(blockStore *store.Store, height types.Height) (types.Hash, error) {
+	header, err := blockStore.GetFullHistory().ReadHeader(height)
+	if err != nil {
+		return types.Hash{}, err
 	}
+	return header.GetHash(), nil
 }
 
-func (c *coverage) selectFirmsWithout(height types.Height) func(types.FirmID) bool {
-	return c.selectGroups(func(group firmGroup) bool { return !group.heights.Contains(height) })
-}
-
-// getExtendedHeights returns the heights for which nothing remains to be indexed.
-func (c *coverage) getExtendedHeights() store.RangeSet {
-	heights := c.heights
-	for _, group := range c.groups {
-		if group.isInScope {
-			heights = heights.Subtract(group.unextendedHeights)
-		}
+func readValue(database *pebble.DB, key ...byte) ([]byte, error) {
+	value, closer, err := database.Get(key)
+	if err != nil {
+		return nil, err
 	}
-	return heights
-}
-
-// listScopeHeights returns the heights of each group of the scope, the largest set first, and then getExtendedHeights.
-func (c *coverage) listScopeHeights() (sets []store.RangeSet) {
-	for _, group := range c.groups {
-		if group.isInScope {
-			sets = append(sets, group.heights)
-		}
-	}
-	slices.SortStableFunc(sets, func(left, right store.RangeSet) int { return countHeights(right) - countHeights(left) })
-	return append(sets, c.getExtendedHeights())
-}
-
-func countHeights(set store.RangeSet) (count int) {
-	for _, heights := range set {
-		count += int(heights.Last - heights.First + 1)
-	}
-	return count
-}
-
-func (c coverage) withHeight(height types.Height) *coverage {
-	addHeight := func(set *store.RangeSet) {
-		*set = slices.Clone(*set)
-		set.AddRange(store.Range{First: height, Last: height})
-	}
-	addHeight(&c.visitedHeights)
-	addHeight(&c.heights)
-	c.groups = slices.Clone(c.groups)
-	for index := range c.groups {
-		if group := &c.groups[index]; group.isInScope {
-			addHeight(&group.heights)
-			group.unextendedHeights = group.unextendedHeights.Subtract(store.RangeSet{{First: height, Last: height}})
-		}
-	}
-	return &c
-}
-
-// withFirms returns the coverage after a change of the scope to firms, in which every firm has the heights that it had.
-func (c *coverage) withFirms(firms *firmSet) *coverage {
-	changed, addedFirms := &coverage{firms: firms, visitedHeights: c.visitedHeights, heights: c.visitedHeights}, firms
-	for _, group := range c.groups {
-		removed, kept := group, group
-		removed.firms, removed.isInScope = group.firms.subtract(firms), false
-		kept.firms, kept.isInScope = group.firms.subtract(removed.firms), true
-		changed.addGroup(kept)
-		changed.addGroup(removed)
-		addedFirms = addedFirms.subtract(group.firms)
-	}
-	changed.addGroup(firmGroup{firms: addedFirms, isInScope: true})
-	return changed
-}
-
-func (c *coverage) addGroup(added firmGroup) {
-	if added.firms.isEmpty() {
-		return
-	}
-	if added.isInScope {
-		c.heights = c.heights.Subtract(c.heights.Subtract(added.heights))
-	}
-	for index, group := range c.groups {
-		if group.isInScope == added.isInScope && slices.Equal(group.heights, added.heights) && slices.Equal(group.unextendedHeights, added.unextendedHeights) {
-			c.groups[index].firms = group.firms.union(added.firms)
-			return
-		}
-	}
-	c.groups = append(c.groups, added)
+	return bytes.Clone(value), closer.Close()
 }

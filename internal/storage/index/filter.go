@@ -3,16 +3,14 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A table's filter is a blocked Bloom filter of its reference keys: all bits of a key are in one line. It is built in
-// partitions of consecutive keys of one firm. They bound the writer's memory, and their key ranges exclude the next
-// references of a firm that numbers them in ascending order. The table's filter block is
+// A table's filter is a blocked Bloom filter of its reference keys: all bits of a key are in one line. It has
+// partitions of consecutive keys of one firm. The table's filter block is
 //
 //	lines, unless they are in a file || first and last key of each partition || partition records || partition count (4) || file ID (8)
 //
@@ -20,16 +18,13 @@ import (
 // and its line count, of 4 bytes each.
 // The file ID is 0 if the lines are in the block. An empty block excludes no key.
 const (
-	// filterPolicyName must change with any change of the encoding, the hash or the probes. Pebble ignores filters of other names.
+	// Pebble ignores filters of another name than filterPolicyName.
 	filterPolicyName = "zuvaro.references.v2"
 	// A line is lineBitmapBytes of bits, and a checksum if it is in a file.
 	lineBytes       = 64
 	lineBitmapBytes = 60
-	// These give 1.6 bytes a key and 0.5% false positives.
-	keysPerLine = 40
-	probeCount  = 6
+	probeCount      = 6
 
-	keysPerPartition     = 1 << 17
 	partitionRecordBytes = 20
 	filterTrailerBytes   = 12
 )
@@ -45,17 +40,12 @@ const (
 
 // filterPolicy is a pebble.FilterPolicy. Pebble loads a filter block whole, which costs far more than it saves
 // once the filters outgrow the cache. So the lines of large levels are in files, from which a lookup reads only one.
-type filterPolicy struct {
-	files *filterFiles
-	// writesFiles selects where the lines of new filters go. Either value reads both kinds.
-	writesFiles bool
-}
+type filterPolicy struct{ files *filterFiles }
 
 func (filterPolicy) Name() string { return filterPolicyName }
 
-func (p filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
-	return &filterWriter{policy: p}
-}
+// NewWriter is never called, because the database is read-only.
+func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return nil }
 
 // MayContain returns false only if the key ranges or an intact line exclude key. Pebble has verified the checksum of block.
 func (p filterPolicy) MayContain(_ pebble.FilterType, block, key []byte) bool {
@@ -114,80 +104,4 @@ func selectNextBit(state *uint64) (byteIndex uint64, mask byte) {
 	*state *= goldenRatio
 	bit := (*state >> 32) * (8 * lineBitmapBytes) >> 32
 	return bit / 8, 1 << (bit % 8)
-}
-
-// filterWriter builds the filter of one table from its keys, which Pebble adds in ascending order.
-type filterWriter struct {
-	policy     filterPolicy
-	partitions []filterPartition
-	// hashes are those of the keys of the last partition, until its lines are built.
-	hashes    []uint64
-	lines     []byte
-	lineCount int
-	file      *filterFileWriter
-}
-
-type filterPartition struct {
-	firstKey, lastKey    []byte
-	firstLine, lineCount int
-}
-
-func (w *filterWriter) AddKey(key []byte) {
-	if !isReferenceKey(key) {
-		return
-	}
-	if len(w.hashes) == keysPerPartition || (len(w.hashes) > 0 && !bytes.HasPrefix(key, w.getLastPartition().firstKey[:referencePrefixBytes])) {
-		w.finishPartition()
-	}
-	if len(w.hashes) == 0 {
-		w.partitions = append(w.partitions, filterPartition{firstKey: bytes.Clone(key), firstLine: w.lineCount})
-	}
-	w.hashes = append(w.hashes, xxhash.Sum64(key))
-	partition := w.getLastPartition()
-	partition.lastKey = append(partition.lastKey[:0], key...)
-}
-
-func (w *filterWriter) getLastPartition() *filterPartition { return &w.partitions[len(w.partitions)-1] }
-
-func (w *filterWriter) finishPartition() {
-	start, lineCount := len(w.lines), (len(w.hashes)+keysPerLine-1)/keysPerLine
-	w.lines = append(w.lines, make([]byte, lineCount*lineBytes)...)
-	for _, hash := range w.hashes {
-		line := w.lines[start+selectLine(hash, lineCount)*lineBytes:]
-		for range probeCount {
-			index, mask := selectNextBit(&hash)
-			line[index] |= mask
-		}
-	}
-	if w.policy.writesFiles {
-		if w.file == nil {
-			w.file = w.policy.files.createFile()
-		}
-		w.file.writeLines(w.lineCount, w.lines)
-		w.lines = w.lines[:0]
-	}
-	w.getLastPartition().lineCount = lineCount
-	w.hashes, w.lineCount = w.hashes[:0], w.lineCount+lineCount
-}
-
-func (w *filterWriter) Finish(buffer []byte) []byte {
-	defer func() { *w = filterWriter{policy: w.policy} }()
-	if len(w.partitions) == 0 {
-		return buffer
-	}
-	w.finishPartition()
-	var fileID filterFileID
-	if w.file != nil {
-		fileID = w.file.finishFile()
-	}
-	block, records := w.lines, []byte(nil)
-	for _, partition := range w.partitions {
-		start := len(block)
-		block = append(append(block, partition.firstKey...), partition.lastKey...)
-		for _, field := range []int{start, start + len(partition.firstKey), len(block), partition.firstLine, partition.lineCount} {
-			records = binary.BigEndian.AppendUint32(records, uint32(field))
-		}
-	}
-	records = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(records, uint32(len(w.partitions))), uint64(fileID))
-	return slices.Concat(buffer, block, records)
 }

@@ -1,236 +1,189 @@
-// Package index finds a firm's transfers by reference and by account. It is a Pebble database that is derived from the
-// store by a goroutine of its own, so it never delays consensus and is rebuilt when it is lost or damaged.
-// Every answer states the heights that it covers.
+// Package index reads the Pebble database in which release 0.4.0 indexed references. It answers while package
+// referencetable converts the heights before protocol 4, and is then deleted. It never changes the database.
 package index
 
 import (
-	"cmp"
-	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// commitQueueLength bounds the blocks that wait in memory. Others are read back from the store.
-	commitQueueLength = 4
-	// openTimeout and closeTimeout bound the wait for a disk that does not respond.
-	openTimeout  = 10 * time.Second
-	closeTimeout = 10 * time.Second
+	// namePrefix starts the name of the database of each release, and databaseName is that of 0.3.0 and 0.4.0.
+	namePrefix   = "pebble"
+	databaseName = "pebble-4"
+	// cacheBytes holds the filters of the top level, and the top index blocks of the other tables.
+	cacheBytes = 32 << 20
 )
 
-var (
-	// ErrFirmNotIndexed means that the firm is outside the Scope of this index.
-	ErrFirmNotIndexed = errors.New("this node does not index the firm")
-	// ErrUnavailable means that the index is closed, has failed or is being recreated.
-	ErrUnavailable = errors.New("the index is unavailable")
-)
+var errUnusable = errors.New("the index of an earlier release is damaged or deleted")
 
-// Config configures an index.
-type Config struct {
-	// Directory is created if necessary and locked.
-	Directory string
-	Store     *store.Store
-	Genesis   *types.Genesis
-	// Scope selects the firms until SetScope. An added firm is backfilled while the others stay available.
-	Scope Scope
-	// FindAccount, if set, adds the entries of the accounts of the selected firms, which statements need.
-	// It is chain.State.GetAccount. A change from or to nil rebuilds the index.
-	FindAccount func(types.AccountID) (types.Account, bool)
-	// CacheBytes bounds the block cache, which is allocated as it is used. The default is DefaultCacheBytes.
-	CacheBytes int64
-	// Logger may be nil.
-	Logger *slog.Logger
-	// fileSystem, if set, replaces that of the operating system in tests.
-	fileSystem pebblevfs.FS
-	// retryInterval and unreadableTimeout, if set, replace idleInterval and defaultUnreadableTimeout in tests.
-	retryInterval, unreadableTimeout time.Duration
-}
-
-// Index is an open index. It is safe for concurrent use.
+// Index implements referencetable.FormerIndex. It is safe for concurrent use.
 type Index struct {
-	config   Config
-	identity []byte
-	// firms are those of appliedScope, which the worker updates from requestedScope.
-	firms          atomic.Pointer[firmSet]
-	requestedScope atomic.Pointer[Scope]
-	fileSystem     pebblevfs.FS
-	commits        chan *chain.Result
+	directory string
+	logger    *slog.Logger
+	filters   *filterFiles
+	// groups is nil if there is no usable database.
+	groups atomic.Pointer[[]firmGroup]
 
-	stopWorker context.CancelFunc
-	workerDone chan struct{}
-	closeError error
-	// failure is the cause for which the database is closed.
-	failure atomic.Pointer[error]
-	buffer  referenceBuffer
-
-	// These fields belong to the worker.
-	lock                 io.Closer
-	appliedScope         *Scope
-	lastBlock            indexedBlock
-	skipped              skippedHeights
-	unreadableSince      time.Time
-	unflushedHeightCount int
-
-	// databaseMutex is held for reading during a lookup, and for writing to replace the database.
-	databaseMutex    sync.RWMutex
-	database         *pebble.DB
-	monitor          *databaseMonitor
-	options          *pebble.Options
-	closeFilterFiles func()
-	lookupSlots      chan struct{}
-
-	coverageMutex   sync.Mutex
-	coverage        *coverage
-	coverageChanged chan struct{}
+	// mutex is held for reading during a lookup, and for writing to close database.
+	mutex    sync.RWMutex
+	database *pebble.DB
 }
 
-// Open opens or creates the index and starts to add the heights of the store that it lacks. It fails only if
-// another process has the directory. After any other error the index is unavailable, and is opened in the background.
-func Open(config Config) (*Index, error) {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
+// Open returns the index in directory, or nil if no earlier release has left one. An index that is unreadable, or that was
+// built from other blocks than blockStore has, covers nothing.
+func Open(directory string, chainID types.Hash, blockStore *store.Store, logger *slog.Logger) *Index {
+	x := &Index{directory: directory, logger: logger, filters: newFilterFiles(filepath.Join(directory, databaseName))}
+	if len(x.listDatabases()) == 0 {
+		return nil
 	}
-	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
-	config.retryInterval, config.unreadableTimeout = cmp.Or(config.retryInterval, idleInterval), cmp.Or(config.unreadableTimeout, defaultUnreadableTimeout)
-	x := &Index{
-		fileSystem: cmp.Or(config.fileSystem, pebblevfs.Default),
-		config:     config, lookupSlots: make(chan struct{}, maxConcurrentLookups),
-		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
-		appliedScope: &config.Scope, coverage: new(coverage), monitor: newDatabaseMonitor(config.Logger),
+	groups, err := x.openDatabase(chainID, blockStore)
+	if err != nil {
+		logger.Info("the index of an earlier release is of no use, so references are checked here only after the conversion", "cause", errors.Join(err, x.Close()).Error())
+		return x
 	}
-	x.identity = x.computeIdentity(identityTag, nil)
-	x.requestedScope.Store(x.appliedScope)
-	x.firms.Store(config.Scope.getFirmSet(new(firmSet)))
-	if err := x.lockDirectory(); errors.Is(err, vfs.ErrLocked) {
-		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
-	}
-	ctx, stopWorker := context.WithCancel(context.Background())
-	x.stopWorker = stopWorker
-	firstAttemptDone := make(chan struct{})
-	go func() {
-		defer close(x.workerDone)
-		_ = x.repairDatabase() // The worker retries, and logs the error.
-		close(firstAttemptDone)
-		x.runWorker(ctx)
-		if x.closeError = x.flushAndCloseDatabase(); x.lock != nil {
-			x.closeError = errors.Join(x.closeError, x.lock.Close())
+	x.groups.Store(&groups)
+	return x
+}
+
+func (x *Index) listDatabases() (paths []string) {
+	entries, _ := os.ReadDir(x.directory) // The reference tables report an unusable directory.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), namePrefix) {
+			paths = append(paths, filepath.Join(x.directory, entry.Name()))
 		}
-	}()
-	select {
-	case <-firstAttemptDone:
-	case <-time.After(openTimeout):
 	}
-	return x, nil
+	return paths
 }
 
-// Close stops indexing and saves the progress. Call it before closing the store.
-func (x *Index) Close() error {
-	x.stopWorker()
-	select {
-	case <-x.workerDone:
-		return x.closeError
-	case <-time.After(closeTimeout):
-		return fmt.Errorf("close index %s: writes did not finish within %v", x.config.Directory, closeTimeout)
-	}
+// getMaxOpenFiles bounds the open tables, and separately the open filter files, to an eighth of the process's limit.
+func getMaxOpenFiles() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // An error leaves the lower bound.
+	return int(min(max(limit.Cur/8, 128), 1<<16))
 }
 
-// HandleCommit indexes a committed block, which is already in the store. It never blocks.
-func (x *Index) HandleCommit(result *chain.Result) {
-	select {
-	case x.commits <- result:
-	default:
+func (x *Index) openDatabase(chainID types.Hash, blockStore *store.Store) (_ []firmGroup, err error) {
+	options := &pebble.Options{
+		ReadOnly: true, DisableWAL: true, Merger: useMerger, Logger: databaseLogger{x.logger}, MaxOpenFiles: getMaxOpenFiles(), CacheSize: cacheBytes,
+		FS: footerGuard{pebblevfs.Default}, Filters: map[string]pebble.FilterPolicy{filterPolicyName: filterPolicy{x.filters}},
+		// By default Pebble ends the process. The failing read returns the error too.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
+	if x.database, err = pebble.Open(x.filters.directory, options); err != nil {
+		return nil, err
+	}
+	return readGroups(x.database, chainID, blockStore)
 }
 
-// IndexesFirm reports whether firm is in the index's scope.
-func (x *Index) IndexesFirm(firm types.FirmID) bool { return x.firms.Load().contains(firm) }
-
-// GetCoverage returns the highest run of consecutive heights that are indexed for every firm, or the zero
-// Range. It starts at height 1 unless the index is being rebuilt, or the store or a firm is being backfilled.
-func (x *Index) GetCoverage() store.Range { return x.getCoverage().heights.GetLastRange() }
-
-// GetExtendedHeight returns the height up to which FindReferences finds all uses of firm under types.ExtendedReferenceRule.
-func (x *Index) GetExtendedHeight(firm types.FirmID) types.Height {
-	group := x.getCoverage().getFirmGroup(firm)
-	if heights := group.heights.Subtract(group.unextendedHeights); heights.Contains(1) {
-		return heights[0].Last
+// GetCoverage returns the height up to which the index has all uses of firm, with their extended spellings.
+func (x *Index) GetCoverage(firm types.FirmID) types.Height {
+	if groups := x.groups.Load(); groups != nil {
+		for _, group := range *groups {
+			if group.firms.Contains(int(firm)) {
+				return group.coveredHeight
+			}
+		}
 	}
 	return 0
 }
 
-// WaitUntilCovered waits until the coverage ends at height or above, or returns the error of ctx.
-func (x *Index) WaitUntilCovered(ctx context.Context, height types.Height) error {
-	for {
-		x.coverageMutex.Lock()
-		lastHeight, coverageChanged := x.coverage.heights.GetLastRange().Last, x.coverageChanged
-		x.coverageMutex.Unlock()
-		if lastHeight >= height {
-			return nil
-		}
-		select {
-		case <-coverageChanged:
-		case <-x.workerDone:
-			return ErrUnavailable
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-func (x *Index) getCoverage() *coverage {
-	x.coverageMutex.Lock()
-	defer x.coverageMutex.Unlock()
-	return x.coverage
-}
-
-func (x *Index) setCoverage(current *coverage) {
-	x.coverageMutex.Lock()
-	defer x.coverageMutex.Unlock()
-	x.coverage = current
-	close(x.coverageChanged)
-	x.coverageChanged = make(chan struct{})
-}
-
-// readFirm calls read with an iterator that sees at least the heights that it returns.
-func (x *Index) readFirm(firm types.FirmID, options *pebble.IterOptions, read func(*pebble.Iterator) error) (store.Range, error) {
-	return x.useDatabase(firm, func() error { return x.readKeys(options, read) })
-}
-
-// useDatabase calls read while the database cannot be replaced, and returns the firm's coverage before the call.
-func (x *Index) useDatabase(firm types.FirmID, read func() error) (store.Range, error) {
-	if !x.IndexesFirm(firm) {
-		return store.Range{}, fmt.Errorf("firm %d: %w", firm, ErrFirmNotIndexed)
-	}
-	x.databaseMutex.RLock()
-	defer x.databaseMutex.RUnlock()
+// readKeys calls read with an iterator. After damage or an error of the disk, the index covers nothing.
+func (x *Index) readKeys(read func(*pebble.Iterator) error) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	if x.database == nil {
-		return store.Range{}, ErrUnavailable
+		return errUnusable
 	}
-	covered := x.getCoverage().getFirmGroup(firm).heights.GetLastRange()
-	if err := cmp.Or(read(), x.monitor.getFailure()); err != nil {
-		return store.Range{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	iterator, err := x.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err == nil {
+		err = errors.Join(read(iterator), iterator.Close())
 	}
-	return covered, nil
+	if (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)) && x.groups.Swap(nil) != nil {
+		x.logger.Warn("the index of an earlier release is damaged, so references are checked here only after the conversion", "error", err.Error())
+	}
+	return err
 }
 
-// readKeys must be called within useDatabase.
-func (x *Index) readKeys(options *pebble.IterOptions, read func(*pebble.Iterator) error) error {
-	iterator, err := x.database.NewIter(options)
-	if err != nil {
+// Close closes the database. It is idempotent.
+func (x *Index) Close() error {
+	x.groups.Store(nil)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	database := x.database
+	if x.database = nil; database == nil {
+		return nil
+	}
+	defer x.filters.openFiles.Purge()
+	return database.Close()
+}
+
+// Remove closes the database, and deletes those of all earlier releases.
+func (x *Index) Remove() error {
+	err := x.Close()
+	for _, path := range x.listDatabases() {
+		x.logger.Info("deleting the index of an earlier release, which has been converted", "path", path)
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+// databaseLogger is a pebble.Logger that never ends the process.
+type databaseLogger struct{ logger *slog.Logger }
+
+func (l databaseLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("index of an earlier release", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("index of an earlier release", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l databaseLogger) Fatalf(format string, arguments ...any) { l.Errorf(format, arguments...) }
+
+// footerGuard reports the damage of a table's format version, which no checksum covers and at which Pebble panics.
+type footerGuard struct{ pebblevfs.FS }
+
+func (g footerGuard) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
+	file, err := g.FS.Open(name, options...)
+	if err != nil || filepath.Ext(name) != ".sst" {
+		return file, err
+	}
+	if err := checkTableVersion(file, name); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// checkTableVersion leaves it to Pebble to report a table that is too short or has another magic number.
+func checkTableVersion(file pebblevfs.File, name string) error {
+	const versionBytes = 4
+	magic, expectedVersion := pebble.FormatVirtualSSTables.MaxTableFormat().AsTuple()
+	suffix := make([]byte, versionBytes+len(magic))
+	info, err := file.Stat()
+	if err != nil || info.Size() < int64(len(suffix)) {
 		return err
 	}
-	return errors.Join(read(iterator), iterator.Close())
+	if _, err := file.ReadAt(suffix, info.Size()-int64(len(suffix))); err != nil {
+		return err
+	}
+	if version := binary.LittleEndian.Uint32(suffix); string(suffix[versionBytes:]) == magic && version != expectedVersion {
+		return fmt.Errorf("%w: table %s has format version %d, expected %d", pebble.ErrCorruption, name, version, expectedVersion)
+	}
+	return nil
 }

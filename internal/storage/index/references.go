@@ -6,185 +6,136 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"math"
 	"slices"
-	"sync"
-	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// An open iterator keeps flushed memtables alive, and Pebble subtracts those from the block cache. With
-// many long iterators the cache shrinks to nothing, every seek loads a whole Bloom filter, and iterators
-// live longer still. These two limits break that cycle; see journal/reference-index.md.
 const (
-	maxConcurrentLookups  = 4
-	referencesPerIterator = 512
+	// referenceTable maps firm || folded reference to a list of uses. A use is a position, then the low tagBytes of the
+	// XXH64 of the reference, then those of the terms, in little-endian order.
+	referenceTable = 'r'
+	tagBytes       = 5
+	// resolutionTable maps firm || reference to a position.
+	resolutionTable = 'f'
+	// keyPrefixBytes is the table byte and the firm.
+	keyPrefixBytes = 3
+	// A call uses one iterator for each minReaderKeys keys, and at most maxReaders, so that their reads of the disk overlap.
+	minReaderKeys = 16
+	maxReaders    = 16
 )
 
-// A seek that takes minDiskSeekTime has read the disk or was preempted. After maxSlowSeeks of them in a row the filters
-// are not in the page cache, and a call continues with up to maxDiskReaders iterators, so that their reads overlap.
-const (
-	minDiskSeekTime = 100 * time.Microsecond
-	maxSlowSeeks    = 3
-	maxDiskReaders  = 16
-)
+func isReferenceKey(key []byte) bool { return len(key) >= keyPrefixBytes && key[0] == referenceTable }
 
-// FindReferences returns the position of the first outcome that answers each of the firm's queries, in
-// their order. A zero position means that there is none in the covered heights; a position
-// that is found may lie outside them. Calls beyond maxConcurrentLookups wait until ctx ends.
-func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]types.Position, store.Range, error) {
-	lookups := newLookups(firm, queries)
-	order := make([]*lookup, len(lookups))
-	for index := range order {
-		order[index] = &lookups[index]
-	}
-	// Ascending seeks reuse the iterator's open files and blocks.
-	slices.SortFunc(order, func(left, right *lookup) int { return bytes.Compare(left.key, right.key) })
-	search := unextendedSearch{firm: firm, queries: queries, candidates: map[types.Position][]int{}}
-	covered, err := x.useDatabase(firm, func() error {
-		select {
-		case x.lookupSlots <- struct{}{}:
-			defer func() { <-x.lookupSlots }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		// A height that gains its keys during the lookups must still be searched.
-		search.heights = x.getCoverage().getFirmGroup(firm).unextendedHeights
-		// References move from the buffer to the database, so the buffer must be read first.
-		x.buffer.findUses(lookups)
-		if err := x.seekAllReferences(ctx, order); err != nil {
-			return err
-		}
-		return search.findCandidates(ctx, x)
-	})
-	if err != nil {
-		return nil, store.Range{}, err
-	}
-	positions := make([]types.Position, len(queries))
-	for index := range lookups {
-		position := &positions[lookups[index].queryIndex]
-		*position = cmp.Or(*position, lookups[index].getPosition())
-	}
-	return positions, covered, search.fillPositions(ctx, x.config.Store.GetFullHistory(), positions)
-}
-
-// seekAllReferences adds the uses in the database to lookups, which are in the ascending order of their keys.
-func (x *Index) seekAllReferences(ctx context.Context, lookups []*lookup) error {
-	for len(lookups) > 0 {
-		chunk := lookups[:min(len(lookups), referencesPerIterator)]
-		finishedCount, err := x.seekReferences(ctx, chunk, maxSlowSeeks)
-		if err != nil {
-			return err
-		}
-		if lookups = lookups[finishedCount:]; finishedCount < len(chunk) {
-			break
-		}
-	}
-	var readers errgroup.Group
-	readers.SetLimit(maxDiskReaders)
-	for chunk := range slices.Chunk(lookups, min(len(lookups)/maxDiskReaders+1, referencesPerIterator)) {
-		readers.Go(func() error {
-			_, err := x.seekReferences(ctx, chunk, math.MaxInt)
-			return err
-		})
-	}
-	return readers.Wait()
-}
-
-// seekReferences serves lookups with one iterator, and stops early after slowSeekLimit slow seeks in a row.
-func (x *Index) seekReferences(ctx context.Context, lookups []*lookup, slowSeekLimit int) (finishedCount int, err error) {
-	if err := ctx.Err(); err != nil {
-		return 0, err
-	}
-	err = x.readKeys(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) (err error) {
-		for slowSeekCount := 0; finishedCount < len(lookups) && slowSeekCount < slowSeekLimit; finishedCount++ {
-			current, start := lookups[finishedCount], time.Now()
-			if iterator.SeekPrefixGE(current.key) {
-				err = current.addUses(iterator.Value())
-			}
-			if err = cmp.Or(iterator.Error(), err); err != nil {
-				return err
-			}
-			if slowSeekCount++; time.Since(start) < minDiskSeekTime {
-				slowSeekCount = 0
-			}
-		}
-		return nil
-	})
-	return finishedCount, err
-}
-
-const (
-	// referencePrefixBytes is the table byte and the firm.
-	referencePrefixBytes = 3
-	maxReferenceKeyBytes = referencePrefixBytes + lookalike.MaxFoldedLength
-)
-
-func isReferenceKey(key []byte) bool {
-	return len(key) >= referencePrefixBytes && key[0] == referenceTable
-}
-
-func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
-	return lookalike.AppendFolded(appendFormKey(buffer, firm, nil), reference)
-}
-
-func appendFormKey(buffer []byte, firm types.FirmID, form []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), form...)
-}
-
-func appendPosition(buffer []byte, position types.Position) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(position.Height)), uint64(position.Index))
+func getKey(table byte, firm types.FirmID, text string) []byte {
+	return append(binary.BigEndian.AppendUint16([]byte{table}, uint16(firm)), text...)
 }
 
 func readPosition(reader *codec.Reader) types.Position {
 	return types.Position{Height: types.Height(reader.ReadUvarint()), Index: uint32(reader.ReadUvarint())}
 }
 
-func decodePosition(value []byte) types.Position { return readPosition(codec.NewReader(value)) }
+func getTag(hash uint64) []byte { return binary.LittleEndian.AppendUint64(nil, hash)[:tagBytes] }
 
-// tableMerger sums the values of changeTable, and joins the uses of a folded reference. Heights are indexed in
-// any order, and merging needs no read.
-var tableMerger = &pebble.Merger{
-	Name: "zuvaro.tables",
-	Merge: func(key, value []byte) (pebble.ValueMerger, error) {
-		if key[0] == changeTable {
-			return new(changeSum(readChange(value))), nil
-		}
-		list := useListPool.Get().(*useList)
-		list.value = append(list.buffer[:0], value...)
-		return list, nil
-	},
+// lookup selects the answer to one query among the uses under one key.
+type lookup struct {
+	key        []byte
+	queryIndex int
+	// These are the lowest positions, or zero.
+	identicalPosition, lookalikePosition types.Position
 }
 
-// useListPool saves an allocation for every key of every flush and compaction.
-var useListPool = sync.Pool{New: func() any { return new(useList) }}
-
-type useList struct {
-	value  []byte
-	buffer [32]byte
-}
-
-// MergeNewer skips the uses of a height that was indexed again after a crash.
-func (l *useList) MergeNewer(value []byte) error {
-	if !bytes.Equal(l.value, value) {
-		l.value = append(l.value, value...)
+func lowerPosition(lowest *types.Position, position types.Position) {
+	if lowest.Height == 0 || position.Compare(*lowest) < 0 {
+		*lowest = position
 	}
+}
+
+func (l *lookup) addUses(query types.ReferenceQuery, value []byte) error {
+	ownSpelling, ownTerms, reader := getTag(xxhash.Sum64String(query.Reference)), getTag(query.Terms), codec.NewReader(value)
+	for reader.GetRemainingCount() > 0 && reader.GetError() == nil {
+		if position, spelling, terms := readPosition(reader), reader.ReadFixed(tagBytes), reader.ReadFixed(tagBytes); bytes.Equal(spelling, ownSpelling) {
+			lowerPosition(&l.identicalPosition, position)
+		} else if query.Terms != 0 && bytes.Equal(terms, ownTerms) {
+			lowerPosition(&l.lookalikePosition, position)
+		}
+	}
+	return reader.GetError()
+}
+
+// FindReferences returns the position of the first outcome that answers each of the firm's queries, or a zero position.
+func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]types.Position, error) {
+	var lookups []lookup
+	for index, query := range queries {
+		forms := lookalike.ListFoldedForms(query.Reference)
+		for _, form := range slices.Compact(forms[:]) {
+			lookups = append(lookups, lookup{key: getKey(referenceTable, firm, form), queryIndex: index})
+		}
+	}
+	// Ascending seeks reuse the iterator's open files and blocks.
+	slices.SortFunc(lookups, func(left, right lookup) int { return bytes.Compare(left.key, right.key) })
+	var readers errgroup.Group
+	for chunk := range slices.Chunk(lookups, max(len(lookups)/maxReaders+1, minReaderKeys)) {
+		readers.Go(func() error {
+			return x.readKeys(func(iterator *pebble.Iterator) (err error) {
+				for index := 0; index < len(chunk) && err == nil; index++ {
+					if iterator.SeekPrefixGE(chunk[index].key) {
+						err = chunk[index].addUses(queries[chunk[index].queryIndex], iterator.Value())
+					}
+					err = cmp.Or(iterator.Error(), err, ctx.Err())
+				}
+				return err
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	identical, lookalikes := make([]types.Position, len(queries)), make([]types.Position, len(queries))
+	for _, found := range lookups {
+		if found.identicalPosition.Height != 0 {
+			lowerPosition(&identical[found.queryIndex], found.identicalPosition)
+		} else if found.lookalikePosition.Height != 0 {
+			lowerPosition(&lookalikes[found.queryIndex], found.lookalikePosition)
+		}
+	}
+	for index := range identical {
+		identical[index] = cmp.Or(identical[index], lookalikes[index])
+	}
+	return identical, nil
+}
+
+// FindResolution returns the position of the outcome that supersedes the interim outcome of the firm's reference, or a zero position.
+func (x *Index) FindResolution(firm types.FirmID, reference string) (position types.Position, err error) {
+	key := getKey(resolutionTable, firm, reference)
+	err = x.readKeys(func(iterator *pebble.Iterator) (err error) {
+		if iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
+			position, err = codec.Decode(iterator.Value(), readPosition)
+		}
+		return err
+	})
+	return position, err
+}
+
+// useMerger joins the uses of a folded reference. No other merged table is read.
+var useMerger = &pebble.Merger{
+	Name:  "zuvaro.tables",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) { return new(useList(bytes.Clone(value))), nil },
+}
+
+type useList []byte
+
+func (l *useList) MergeNewer(value []byte) error {
+	*l = append(*l, value...)
 	return nil
 }
 
 func (l *useList) MergeOlder(value []byte) error { return l.MergeNewer(value) }
 
-func (l *useList) Finish(bool) ([]byte, io.Closer, error) { return l.value, l, nil }
-
-// Close is called by Pebble once it no longer uses the value of Finish.
-func (l *useList) Close() error {
-	useListPool.Put(l)
-	return nil
-}
+func (l *useList) Finish(bool) ([]byte, io.Closer, error) { return *l, nil, nil }

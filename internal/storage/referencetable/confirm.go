@@ -3,14 +3,19 @@ package referencetable
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// confirmTimeout bounds the delay that a slow archive causes the other rows of a lookup.
-const confirmTimeout = time.Second
+const (
+	// confirmTimeout bounds the delay that a slow archive causes the other rows of a lookup.
+	confirmTimeout = time.Second
+	// maxFirmArchiveReads lookups of one firm may read the archive at once.
+	maxFirmArchiveReads = 2
+)
 
 // Use is the outcome that answers a query. The zero value means that there is none.
 type Use struct {
@@ -19,33 +24,60 @@ type Use struct {
 	IsUnconfirmed bool
 }
 
+// ArchiveWaiter runs wait, which waits for the archive and uses little CPU. A caller releases its scheduling slot there.
+type ArchiveWaiter func(ctx context.Context, wait func())
+
 // ConfirmUses returns the first use for each query of found: that of the identical reference, or else of a lookalike with the
-// same terms. It reads the outcomes of the candidates that are older than the reference window.
-func (t *Tables) ConfirmUses(ctx context.Context, found *Candidates) []Use {
-	uses := make([]Use, len(found.queries))
-	var positions []types.Position
-	var openIndexes []int
+// same terms. It reads the outcomes of the candidates that are older than the reference window. waitForArchive may be nil.
+func (t *Tables) ConfirmUses(ctx context.Context, found *Candidates, waitForArchive ArchiveWaiter) []Use {
+	uses, prunedHeight := make([]Use, len(found.queries)), t.config.History.GetPrunedHeight()
+	var localIndexes, archivedIndexes []int
 	for index, list := range found.byQuery {
 		if position, isFound := t.config.State.FindReference(found.firm, found.queries[index]); isFound && position == list[0].Position && !found.isForEnds {
 			uses[index].Position = position
-			continue
+		} else if slices.ContainsFunc(list, func(probable candidate) bool { return probable.Height <= prunedHeight }) {
+			uses[index], archivedIndexes = Use{Position: list[0].Position, IsUnconfirmed: true}, append(archivedIndexes, index)
+		} else {
+			localIndexes = append(localIndexes, index)
 		}
-		openIndexes = append(openIndexes, index)
-		for _, probable := range list {
+	}
+	if len(localIndexes)+len(archivedIndexes) == 0 {
+		return uses
+	}
+	readContext, cancel := context.WithTimeout(ctx, t.config.limits.confirmTimeout)
+	defer cancel()
+	if t.readUses(readContext, found, localIndexes, uses); len(archivedIndexes) == 0 {
+		return uses
+	}
+	if waitForArchive == nil {
+		waitForArchive = func(_ context.Context, wait func()) { wait() }
+	}
+	waitForArchive(ctx, func() {
+		stored, _ := t.archiveSlots.LoadOrStore(found.firm, make(chan struct{}, maxFirmArchiveReads))
+		slots := stored.(chan struct{})
+		select {
+		case slots <- struct{}{}:
+			t.readUses(readContext, found, archivedIndexes, uses)
+			<-slots
+		case <-readContext.Done():
+		}
+	})
+	return uses
+}
+
+// readUses sets the elements of uses at queryIndexes.
+func (t *Tables) readUses(ctx context.Context, found *Candidates, queryIndexes []int, uses []Use) {
+	var positions []types.Position
+	for _, index := range queryIndexes {
+		for _, probable := range found.byQuery[index] {
 			positions = append(positions, probable.Position)
 		}
 	}
-	if len(positions) == 0 {
-		return uses
-	}
-	ctx, cancel := context.WithTimeout(ctx, t.config.limits.confirmTimeout)
-	defer cancel()
 	rows := t.config.History.ReadRows(ctx, positions)
-	for _, index := range openIndexes {
+	for _, index := range queryIndexes {
 		list := found.byQuery[index]
 		uses[index], rows = t.selectUse(ctx, found.firm, found.queries[index], list, rows[:len(list)]), rows[len(list):]
 	}
-	return uses
 }
 
 func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.ReferenceQuery, list []candidate, rows []history.Row) (lookalike Use) {
@@ -100,12 +132,13 @@ func (t *Tables) hasPendingRow(ctx context.Context, position types.Position, que
 
 // FindResolution returns the position of the outcome that supersedes the interim outcome of the firm's
 // reference, or a zero position if there is none up to coveredHeight.
-func (t *Tables) FindResolution(ctx context.Context, firm types.FirmID, reference string) (_ types.Position, coveredHeight types.Height, err error) {
+func (t *Tables) FindResolution(ctx context.Context, firm types.FirmID, reference string, waitForArchive ArchiveWaiter,
+) (_ types.Position, coveredHeight types.Height, err error) {
 	found, err := t.findCandidates(ctx, &Candidates{firm: firm, queries: []types.ReferenceQuery{{Reference: reference}}, isForEnds: true})
 	if err != nil {
 		return types.Position{}, 0, err
 	}
-	use := t.ConfirmUses(ctx, found)[0]
+	use := t.ConfirmUses(ctx, found, waitForArchive)[0]
 	if use.IsUnconfirmed {
 		return types.Position{}, 0, fmt.Errorf("the group of reference %q has probably ended at height %d, which is %w", reference, use.Height, history.ErrUnavailable)
 	}

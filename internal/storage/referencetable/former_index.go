@@ -15,7 +15,8 @@ type FormerIndex interface {
 	FindReferences(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]types.Position, error)
 	// FindResolution returns the position of the end of the group with reference, or a zero position.
 	FindResolution(firm types.FirmID, reference string) (types.Position, error)
-	// Remove closes it and deletes its files. It is idempotent.
+	// Close and Remove, which also deletes its files, are idempotent.
+	Close() error
 	Remove() error
 }
 
@@ -58,7 +59,7 @@ func (t *Tables) isFormerIndexObsolete() bool {
 		return false
 	}
 	for firm, entry := range logs.firms {
-		if !entry.isIndexed || t.getFormerHeight(types.FirmID(firm)) == 0 || !tip.hasLegacyLog(types.FirmID(firm)) {
+		if !entry.isIndexed || !tip.hasLegacyLog(types.FirmID(firm)) {
 			continue
 		}
 		if entry.legacy == nil || entry.bridge != nil {

@@ -107,14 +107,6 @@ type Candidates struct {
 	byQuery map[int][]candidate
 }
 
-// GetCount returns the number of outcomes that ConfirmUses may read.
-func (c *Candidates) GetCount() (count int) {
-	for _, list := range c.byQuery {
-		count += len(list)
-	}
-	return count
-}
-
 func (c *Candidates) addCandidate(queryIndex int, added candidate) {
 	list := c.byQuery[queryIndex]
 	if index, isKnown := slices.BinarySearchFunc(list, added, compareCandidates); !isKnown && index <= maxCandidates {

@@ -55,7 +55,7 @@ type Config struct {
 	Scope Scope
 	// CacheBytes bounds the memory for the entries that are not yet in a table. The default is DefaultCacheBytes.
 	CacheBytes int64
-	// FormerIndex, GetAvailableDiskBytes and Logger may be nil.
+	// FormerIndex, which Close closes, GetAvailableDiskBytes and Logger may be nil.
 	FormerIndex           FormerIndex
 	GetAvailableDiskBytes func() uint64
 	Logger                *slog.Logger
@@ -96,6 +96,9 @@ type Tables struct {
 	// workSignal wakes the workers, and coverageSignal the callers of WaitForCoverage.
 	workSignal, coverageSignal signal
 
+	// archiveSlots has a channel of capacity maxFirmArchiveReads for each firm that has needed the archive.
+	archiveSlots sync.Map
+
 	// These belong to the goroutine that loads or saves the manifest.
 	lock            io.Closer
 	savedManifest   []byte
@@ -123,7 +126,7 @@ func newTables(config Config) *Tables {
 func Open(config Config) (*Tables, error) {
 	t := newTables(config)
 	if err := t.lockDirectory(); errors.Is(err, vfs.ErrLocked) {
-		return nil, fmt.Errorf("open reference tables %s: %w", config.Directory, err)
+		return nil, errors.Join(fmt.Errorf("open reference tables %s: %w", config.Directory, err), t.closeFiles())
 	}
 	ctx, stopWorkers := context.WithCancel(context.Background())
 	t.stopWorkers = stopWorkers
@@ -178,6 +181,12 @@ func (t *Tables) GetLowestCoverage() types.Height {
 		}
 	}
 	return height
+}
+
+// GetIndexedRange returns the heights that are covered for every indexed firm, or the zero Range.
+func (t *Tables) GetIndexedRange() store.Range {
+	height := t.GetLowestCoverage()
+	return store.Range{First: min(height, 1), Last: height}
 }
 
 // WaitForCoverage waits until GetCoverage of firm is at least height, or returns the error of ctx.

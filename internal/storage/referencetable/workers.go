@@ -107,7 +107,7 @@ func (t *Tables) saveProgress() error {
 	return err
 }
 
-func (t *Tables) closeFiles() error {
+func (t *Tables) closeFiles() (err error) {
 	logs := t.listLogs()
 	t.logs.Store(new(logSet))
 	for _, log := range logs {
@@ -115,10 +115,13 @@ func (t *Tables) closeFiles() error {
 			t.files.closeTable(open)
 		}
 	}
-	if t.lock == nil {
-		return nil
+	if t.config.FormerIndex != nil {
+		err = t.config.FormerIndex.Close()
 	}
-	return t.lock.Close()
+	if t.lock != nil {
+		err = errors.Join(err, t.lock.Close())
+	}
+	return err
 }
 
 // repeatStep calls step again at once after a change, and otherwise when it is woken.
@@ -160,10 +163,13 @@ func (t *Tables) runFollower(ctx context.Context, onStart func()) {
 		} else {
 			t.followFailure.Store(new(err))
 		}
-		if t.coverageSignal.notifyAll(); isChanged {
+		if t.coverageSignal.notifyAll(); isChanged && len(t.commits) == 0 {
 			continue
 		}
-		if onStart(); err != nil {
+		if !isChanged {
+			onStart()
+		}
+		if err != nil {
 			woken = nil
 		}
 		select {

@@ -295,7 +295,8 @@ type BatchResult struct {
 	// An error says nothing about copies of the batch that other nodes admitted.
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// For rows whose reference was already used (status duplicate_reference, or
-	// ERROR_CODE_REFERENCE_USED): the first use, if the node can find it.
+	// ERROR_CODE_REFERENCE_USED): the first use, if the node can find it. With
+	// ERROR_CODE_HISTORY_UNAVAILABLE, one without a proof is only probable.
 	FirstOutcomes []*FirstOutcome `protobuf:"bytes,4,rep,name=first_outcomes,json=firstOutcomes,proto3" json:"first_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -992,8 +993,11 @@ type UsedReference struct {
 	// The index of the reference in the request.
 	ReferenceIndex uint32    `protobuf:"varint,1,opt,name=reference_index,json=referenceIndex,proto3" json:"reference_index,omitempty"`
 	Position       *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has only matched a fingerprint, because it cannot read that block now. The row is then
+	// unknown: do not pay it, and do not count it as paid without its receipt.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsedReference) Reset() {
@@ -1038,6 +1042,13 @@ func (x *UsedReference) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *UsedReference) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type GetReceiptsRequest struct {
@@ -2169,10 +2180,11 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\x12%\n" +
 	"\x0ereference_rule\x18\x03 \x01(\rR\rreferenceRule\x12\x1a\n" +
 	"\bprotocol\x18\x04 \x01(\rR\bprotocol\x12!\n" +
-	"\fchecked_hash\x18\x05 \x01(\fR\vcheckedHash\"i\n" +
+	"\fchecked_hash\x18\x05 \x01(\fR\vcheckedHash\"\x90\x01\n" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
-	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\"G\n" +
+	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"G\n" +
 	"\x12GetReceiptsRequest\x121\n" +
 	"\tpositions\x18\x01 \x03(\v2\x13.zuvaro.v1.PositionR\tpositions\"y\n" +
 	"\x13GetReceiptsResponse\x121\n" +
