@@ -47,7 +47,7 @@ linters:
               desc: public packages pull in no node code
             - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/storage/store
               desc: public packages pull in no storage code
-            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/storage/index
+            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable
               desc: public packages pull in no storage code
   exclusions:
     presets: [std-error-handling]

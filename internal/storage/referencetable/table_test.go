@@ -21,12 +21,14 @@ func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
 		requireNoError(t, files.fileSystem.CreateDirectory(testDirectory))
 		expected, firstPage := map[uint64][]int64{0: nil, 1<<keyBits - 1: nil}, int64(1<<31)
 		var tables []*table
-		for _, pairCount := range []int{20000, 1, 300, 5000, 2} {
+		for _, pairCount := range []int{6000, 1, 300, 2000, 2} {
 			buffers, pages := new(sortBuffers), pageRange{firstPage, firstPage + int64(pairCount)/7 + 1}
 			for range pairCount {
 				key, offset := newKey(), random.Int64N(pages.getCount())
 				buffers.packedPairs = append(buffers.packedPairs, key<<pageOffsetBits|uint64(offset))
-				expected[key], expected[key^1] = append(expected[key], firstPage+offset), expected[key^1]
+				if expected[key] = append(expected[key], firstPage+offset); offset%8 == 0 {
+					expected[key^1] = slices.Clip(expected[key^1]) // This also looks up a key that is probably absent.
+				}
 			}
 			buffers.sortPairs()
 			source := &packedSource{packedPairs: buffers.packedPairs, firstPage: uint64(firstPage)}

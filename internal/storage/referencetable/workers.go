@@ -73,7 +73,18 @@ func (t *Tables) runWorkers(ctx context.Context, onStart func()) error {
 			return t.closeFiles()
 		}
 	}
-	var workers sync.WaitGroup
+	workers := t.startWorkers(ctx)
+	t.runFollower(ctx, onStart)
+	workers.Wait()
+	if err := t.saveProgress(); err != nil { // That loses no more than progress.
+		t.config.Logger.Error("the reference tables could not save their progress", "error", err)
+	}
+	return t.closeFiles()
+}
+
+// startWorkers starts all workers but the follower.
+func (t *Tables) startWorkers(ctx context.Context) *sync.WaitGroup {
+	workers := new(sync.WaitGroup)
 	startWorker := func(step func() (bool, error)) { workers.Go(func() { t.repeatStep(ctx, step) }) }
 	indexBuffers, rebuildBuffers := new(sortBuffers), new(appendBuffers)
 	startWorker(func() (bool, error) { return t.runIndexing(ctx, indexBuffers) })
@@ -89,12 +100,7 @@ func (t *Tables) runWorkers(ctx context.Context, onStart func()) error {
 		saveTime = time.Now()
 		return false, t.saveProgress()
 	})
-	t.runFollower(ctx, onStart)
-	workers.Wait()
-	if err := t.saveProgress(); err != nil { // That loses no more than progress.
-		t.config.Logger.Error("the reference tables could not save their progress", "error", err)
-	}
-	return t.closeFiles()
+	return workers
 }
 
 // saveProgress deletes the former index only once its replacement is durable.
