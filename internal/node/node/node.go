@@ -167,7 +167,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.index.Close()) }()
-	n.replica.Syncer.StartShardTransfer(n.index, nil)
+	n.startShardTransfer(ctx)
 	if n.openStatements(); n.statements != nil {
 		defer func() { err = errors.Join(err, n.statements.Close()) }()
 	}

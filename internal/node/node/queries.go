@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"path/filepath"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
@@ -32,6 +34,18 @@ func (n *node) openQueries() (err error) {
 	}
 	n.index, err = referencetable.Open(tablesConfig)
 	return err
+}
+
+// startShardTransfer lets peers and the archive get the node's reference logs, and fill their gaps. Reads of the archive end with ctx.
+func (n *node) startShardTransfer(ctx context.Context) {
+	var readArchivedShard func(referencelog.ID, int64) ([]byte, error)
+	if n.archiver != nil {
+		n.archiver.ReferenceLogs = n.index
+		readArchivedShard = func(id referencelog.ID, index int64) ([]byte, error) {
+			return n.archiveSource.ReadShard(ctx, id, index)
+		}
+	}
+	n.replica.Syncer.StartShardTransfer(n.index, readArchivedShard)
 }
 
 func (n *node) openReferenceService() {

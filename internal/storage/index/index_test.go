@@ -1,7 +1,6 @@
 package index
 
 import (
-	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -27,8 +26,7 @@ func copyRelease(t *testing.T, release string) releaseFixture {
 	chaintest.Must(0, os.CopyFS(directory, os.DirFS(filepath.Join(home, "data"))))
 	blockStore := chaintest.Must(store.Open(vfs.OS{}, directory, store.Options{}))
 	t.Cleanup(func() { _ = blockStore.Close() })
-	genesis := new(types.Genesis)
-	chaintest.Must(0, json.Unmarshal(chaintest.Must(os.ReadFile(filepath.Join(home, "genesis.json"))), genesis))
+	genesis := chaintest.Must(types.DecodeGenesis(chaintest.Must(os.ReadFile(filepath.Join(home, "genesis.json")))))
 	return releaseFixture{filepath.Join(directory, "index"), genesis.GetChainID(), blockStore}
 }
 
@@ -74,8 +72,8 @@ func TestDamagedTableGivesNoWrongAnswer(t *testing.T) {
 	f := copyRelease(t, "0.4.0")
 	path := chaintest.Must(filepath.Glob(filepath.Join(f.directory, databaseName, "*.sst")))[0]
 	intact, failureCount := chaintest.Must(os.ReadFile(path)), 0
-	// The steps are short in the footer.
-	for distance := 1; distance <= len(intact); distance += 1 + distance/32 {
+	// Each byte of the footer is damaged, and few others, because Pebble searches a failing block for a flipped bit.
+	for distance := 1; distance <= len(intact); distance += 1 + distance/64*256 {
 		damaged := slices.Clone(intact)
 		damaged[len(intact)-distance] ^= 0xff
 		chaintest.Must(0, os.WriteFile(path, damaged, 0o600))

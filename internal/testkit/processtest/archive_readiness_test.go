@@ -86,6 +86,10 @@ func expectWaitForArchive(t *testing.T, c *consortium, archiveDirectory string) 
 
 func TestNodeServesButIsNotReadyUntilItsIndexIsComplete(t *testing.T) {
 	c, archiveDirectory := createPrunedValidator(t)
+	// An empty reference log would be complete at once.
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "payment.csv", paymentHeader+"101,102,1.00,USD,INV-1,\n"))
+	c.stopNodes("v000")
 	// The segment stays listed, and opening it blocks the rebuild of the index.
 	segmentPath := filepath.Join(archiveDirectory, "segments", "0000000000000001-0000000000000010.segment")
 	savedPath := filepath.Join(t.TempDir(), "segment")
