@@ -3,10 +3,12 @@ package ledger
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -85,5 +87,17 @@ func TestPreparedAndDecodedLeavesEqualThoseOfSingleOutcomes(t *testing.T) {
 		if expected := crypto.NewMerkleTree(leaves).GetRoot(); executed.GetRoot() != expected || decoded.GetRoot() != expected {
 			t.Fatalf("seed %d: the roots are %s when prepared and %s when decoded, expected %s", seed, executed.GetRoot(), decoded.GetRoot(), expected)
 		}
+	}
+}
+
+func TestListedQueryEntriesEqualThoseOfSingleQueries(t *testing.T) {
+	var queries []types.ReferenceQuery
+	var expected []referencelog.Entry
+	for index := range 5 * lookupRunLength / 2 {
+		query := types.ReferenceQuery{Reference: strings.Repeat([]string{"A", "0", " x", "ø", "`"}[index%5], index/2), Terms: uint64(index % 3)}
+		queries, expected = append(queries, query), AppendQueryEntries(expected, 7, query, index)
+	}
+	if !slices.Equal(ListQueryEntries(7, queries), expected) {
+		t.Error("the entries differ")
 	}
 }

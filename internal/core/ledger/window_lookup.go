@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,10 +28,38 @@ func (l *Ledger) FindReferences(positions []types.Position, firm types.FirmID, q
 	}
 }
 
+// hashQueries computes the keys of at most lookupRunLength queries. Those of an invalid reference are arbitrary.
+func (b *lookupBuffers) hashQueries(firm types.FirmID, queries []types.ReferenceQuery) {
+	for index, query := range queries {
+		putFoldedPreimage(&b.preimages[2*index], &b.preimages[2*index+1], firm, query.Reference[:min(len(query.Reference), types.MaxReferenceLength)])
+	}
+	crypto.HashPairs(b.digests[:], b.preimages[:2*len(queries)])
+	for index, query := range queries {
+		getHashKey(&b.digests[index]).completeRowKey(firm, query)
+	}
+}
+
+// ListQueryEntries is AppendQueryEntries for each of queries, with its index as the outcome index, and several times faster.
+func ListQueryEntries(firm types.FirmID, queries []types.ReferenceQuery) []referencelog.Entry {
+	buffers, entries := idleLookupBuffers.Get().(*lookupBuffers), make([]referencelog.Entry, 0, len(queries))
+	defer idleLookupBuffers.Put(buffers)
+	for index, query := range queries {
+		if index%lookupRunLength == 0 {
+			buffers.hashQueries(firm, queries[index:min(index+lookupRunLength, len(queries))])
+		}
+		if len(query.Reference) > types.MaxReferenceLength || lookalike.MayHaveExtendedSpelling(query.Reference) {
+			entries = AppendQueryEntries(entries, firm, query, index)
+		} else {
+			entries = append(entries, getHashKey(&buffers.digests[index%lookupRunLength]).getLogEntry(uint32(index)))
+		}
+	}
+	return entries
+}
+
 func (w *referenceWindow) findRows(positions []types.Position, protocol types.ProtocolVersion, firm types.FirmID, queries []types.ReferenceQuery) {
 	buffers := idleLookupBuffers.Get().(*lookupBuffers)
 	defer idleLookupBuffers.Put(buffers)
-	preimages, digests := &buffers.preimages, &buffers.digests
+	buffers.hashQueries(firm, queries)
 	var extendedKeys [lookupRunLength]*windowKey
 	var tableHashes [lookupRunLength]uint64
 	var isPending [lookupRunLength]bool
@@ -42,22 +72,16 @@ func (w *referenceWindow) findRows(positions []types.Position, protocol types.Pr
 			positions[index], _ = w.findKey(new(getReferenceKey(firm, query.Reference)))
 			isPending[index] = positions[index].Height == 0
 		}
-		if putFoldedPreimage(&preimages[2*index], &preimages[2*index+1], firm, query.Reference); query.Terms != 0 {
+		if tableHashes[index] = getHashKey(&buffers.digests[index]).getTableHash(); query.Terms != 0 {
 			extendedKeys[index] = findExtendedKey(protocol, firm, query)
 		}
-	}
-	crypto.HashPairs(digests[:], preimages[:2*len(queries)])
-	for index, query := range queries {
-		key := getHashKey(&digests[index])
-		key.completeRowKey(firm, query)
-		tableHashes[index] = key.getTableHash()
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.table.prefetchBuckets(tableHashes[:len(queries)], w.sequences[0])
 	for index, query := range queries {
 		if isPending[index] {
-			positions[index] = w.findRow(query.Terms != 0, getHashKey(&digests[index]), extendedKeys[index])
+			positions[index] = w.findRow(query.Terms != 0, getHashKey(&buffers.digests[index]), extendedKeys[index])
 		}
 	}
 }

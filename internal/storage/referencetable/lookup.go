@@ -124,11 +124,7 @@ func (t *Tables) findCandidates(ctx context.Context, found *Candidates) (*Candid
 		return nil, fmt.Errorf("firm %d: %w", found.firm, ErrFirmNotIndexed)
 	}
 	// The Index of a probe is that of its query.
-	probes := make([]referencelog.Entry, 0, len(found.queries))
-	for index, query := range found.queries {
-		probes = ledger.AppendQueryEntries(probes, found.firm, query, index)
-	}
-	return found, t.searchFirm(ctx, found, probes)
+	return found, t.searchFirm(ctx, found, ledger.ListQueryEntries(found.firm, found.queries))
 }
 
 func (t *Tables) searchFirm(ctx context.Context, found *Candidates, probes []referencelog.Entry) error {
