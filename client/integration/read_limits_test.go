@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,13 +34,14 @@ func TestReadsAtTheEdgeOfWhatIsKnown(t *testing.T) {
 	_, err = settleRows(t.Context(), c.newClient(0), "row-", 3, 0)
 	c.requireSuccess(err)
 	for name, check := range map[string]func(*cluster, client.Config){
-		"marked reference":                (*cluster).checkMarkedReference,
-		"period that has just ended":      (*cluster).checkPeriodEnd,
-		"balance before the opening":      (*cluster).checkBalanceBeforeOpening,
-		"empty feed pages of one firm":    (*cluster).checkEmptyFeedPages,
-		"feed during a backfill":          (*cluster).checkFeedDuringBackfill,
-		"several keys without a quorum":   (*cluster).checkSeveralKeysWithoutQuorum,
-		"receipt of a group that expired": (*cluster).checkExpiredGroup,
+		"marked reference":                  (*cluster).checkMarkedReference,
+		"period that has just ended":        (*cluster).checkPeriodEnd,
+		"balance before the opening":        (*cluster).checkBalanceBeforeOpening,
+		"empty feed pages of one firm":      (*cluster).checkEmptyFeedPages,
+		"feed during a backfill":            (*cluster).checkFeedDuringBackfill,
+		"feed of a node without is_compact": (*cluster).checkPlainFeed,
+		"several keys without a quorum":     (*cluster).checkSeveralKeysWithoutQuorum,
+		"receipt of a group that expired":   (*cluster).checkExpiredGroup,
 	} {
 		t.Run(name, func(t *testing.T) { check(&cluster{Devnet: c.Devnet, t: t}, config) })
 	}
@@ -120,6 +123,21 @@ func (c *cluster) checkEmptyFeedPages(config client.Config) {
 		}
 	}
 	c.t.Error("five reads of the feed returned no entry")
+}
+
+// checkPlainFeed has a node answer like one of release 0.4.0.
+func (c *cluster) checkPlainFeed(config client.Config) {
+	config.Keys = config.Keys[:1]
+	expected, err := describeFeed(c.t.Context(), c.openClient(config))
+	c.requireSuccess(err)
+	config.Endpoints = []client.Endpoint{{IsOwn: true, URL: c.startProxy(0, config.Keys[0], "ReadFeed", func(_ http.ResponseWriter, request *http.Request) bool {
+		const isCompactFalse = "\x30\x00" // The last value of a field counts.
+		request.Body, request.ContentLength = io.NopCloser(io.MultiReader(request.Body, strings.NewReader(isCompactFalse))), -1
+		return false
+	}, nil)}}
+	if actual, err := describeFeed(c.t.Context(), c.openClient(config)); err != nil || actual != expected || !strings.Contains(actual, "row-2") {
+		c.t.Errorf("feed = %q (error: %v), expected %q", actual, err, expected)
+	}
 }
 
 func (c *cluster) checkFeedDuringBackfill(config client.Config) {
