@@ -68,7 +68,7 @@ func TestBlockIsFetchedWithoutBeingStored(t *testing.T) {
 	cluster.requireNoError(client.store.Prune(5))
 	var fetched *store.Committed
 	client.config.Loop.Post(func() {
-		client.backfill.startFetch(3, func(committed *store.Committed, _ error) { fetched = committed })
+		client.backfill.startFetch(3, nil, func(committed *store.Committed, _ error) { fetched = committed })
 	})
 	cluster.waitUntil(time.Second, "the fetch", func() bool { return fetched != nil })
 	if fetched.Header != cluster.history[2].Header || fetched.Confirm == nil || client.store.GetRanges().Contains(3) {

@@ -28,7 +28,8 @@ func (n *node) openArchive(ctx context.Context) error {
 		Settings: settings.Archive, NodeName: settings.Name, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,
-		FetchBlock: n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit,
+		FetchFromWriter: n.fetchFromArchiveWriter,
+		FetchBlock:      n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit,
 		Scrub: archive.ScrubSchedule{
 			BytesPerSecond: settings.Storage.ScrubBytesPerSecond, MaxPassBytes: maxArchiveScrubBytes, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval,
 		},
@@ -37,6 +38,15 @@ func (n *node) openArchive(ctx context.Context) error {
 		"is_writer", settings.Archive.IsWrittenBy(settings.Name), "retain_heights", settings.Archive.GetRetainHeights())
 	n.replica.Store.SetArchive(n.archiver.NewReader(ctx))
 	return nil
+}
+
+// fetchFromArchiveWriter does nothing unless the writer is a validator of the current set.
+func (n *node) fetchFromArchiveWriter(ctx context.Context, height types.Height) {
+	for _, validator := range n.replica.State.GetView().Validators.GetValidators() {
+		if validator.Name == n.home.Config.Archive.Writer {
+			_, _ = n.replica.Syncer.FetchBlockFrom(ctx, height, validator.NodeKey) // Only the writer's read matters.
+		}
+	}
 }
 
 // runArchiver returns when ctx ends, or at once without an archive.

@@ -52,6 +52,8 @@ type ArchiverConfig struct {
 	RequestConfirm func(types.Height)
 	// FetchBlock, which may be nil, downloads a height from one peer, which it selects anew for each call.
 	FetchBlock func(context.Context, types.Height) (*store.Committed, error)
+	// FetchFromWriter, which may be nil, requests a height from the writer, whose failed read of it starts a repair.
+	FetchFromWriter func(context.Context, types.Height)
 	// FindBlockHash, which may be nil, identifies the node's block of a height that Store does not know, or returns the zero hash.
 	FindBlockHash func(types.Height) types.Hash
 	// OnForeignCommit, which may be nil, receives an archived commit that is not on the node's branch.
@@ -469,7 +471,7 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 	if length.GetCutoffHeight(a.LightClient.GetLastEpoch()) <= heights.Last {
 		return fmt.Errorf("the epoch proofs up to height %d are not known yet", heights.Last)
 	}
-	err := a.ensureObject(getSegmentName(heights), func() error {
+	err := a.ensureObject(ctx, getSegmentName(heights), func() error {
 		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
 		if errors.Is(err, errMissingObject) && heights.Last <= a.manifest.LastHeight && !a.problems.listHeights().Contains(heights.First) {
 			a.tryMarkUnlistedSegments(ctx, a.manifest) // The same cause may have removed others.
@@ -497,7 +499,7 @@ func (a *Archiver) ensureEpochProofs(ctx context.Context, heights store.Range) e
 		if height := proof.Header.Context.Height; heights.Contains(height) {
 			epoch := length.GetEpoch(height)
 			name := getEpochProofName(epoch)
-			err := a.ensureObject(name,
+			err := a.ensureObject(ctx, name,
 				func() error {
 					err := a.checkObject(ctx, name, func() error { return addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch) })
 					if errors.Is(err, ErrInvalid) && height <= a.manifest.LastHeight {

@@ -50,16 +50,22 @@ func (a *Archiver) pollManifest(ctx context.Context) error {
 	return err
 }
 
-// ensureObject only checks the object, unless the node is the writer.
-func (a *Archiver) ensureObject(name string, check func() error, write func(WriteMode) error) error {
+// ensureObject only checks the object, unless the node is the writer. Another node shows the writer the damage, which
+// its scrub of a large archive could take years to reach.
+func (a *Archiver) ensureObject(ctx context.Context, name string, check func() error, write func(WriteMode) error) error {
 	if a.isWriter {
 		return ensureObject(name, check, write)
 	}
 	err := check()
-	if errors.Is(err, ErrInvalid) {
-		return a.describeReadOnly(err)
+	if !errors.Is(err, ErrInvalid) {
+		return err
 	}
-	return err
+	if failure, hasHeight := errors.AsType[*HeightError](err); hasHeight && a.FetchFromWriter != nil {
+		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+		a.FetchFromWriter(ctx, failure.Height)
+	}
+	return a.describeReadOnly(err)
 }
 
 func (a *Archiver) describeReadOnly(err error) error {

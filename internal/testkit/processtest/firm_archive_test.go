@@ -51,6 +51,10 @@ func TestLostArchiveOfAFirmIsRepairedFromAnotherFirm(t *testing.T) {
 		filepath.Join(archives, "absent"), filepath.Join(archives, "firm02"), lost), "repaired: heights 1 to")
 	expectText(t, runCommand(t, 0, "archive verify --genesis %s %s", c.getGenesisPath(), lost), "valid: heights 1 to")
 
+	// The wiped node finds this segment missing, and the writer then fetches it from the other firms.
+	segments, _ := filepath.Glob(filepath.Join(lost, "segments", "*"))
+	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
+	requireNoError(t, os.Remove(segments[0]))
 	c.stopNodes("v001")
 	requireNoError(t, c.Wipe("v001"))
 	c.startNodes("v001")
