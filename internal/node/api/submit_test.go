@@ -388,8 +388,9 @@ func TestConcurrentCallsEachGetOneVerifiedResult(t *testing.T) {
 	for _, stream := range streams {
 		stream.receiveResults(0)
 	}
-	for range testReferenceWindow {
-		node.commitBatches(node.takeAdmitted(callCount / testReferenceWindow)...)
+	// After a commit the bundler can submit a batch again, so all are taken before the first.
+	for chunk := range slices.Chunk(node.takeAdmitted(callCount), callCount/testReferenceWindow) {
+		node.commitBatches(chunk...)
 	}
 	for index, stream := range streams {
 		stream.expectStatuses(batches[index], stream.receiveResults(1)[0], types.StatusSettled)
