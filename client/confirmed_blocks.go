@@ -63,3 +63,29 @@ func (c *Client) verifyResults(ctx context.Context, n *node, messages []*zuvarov
 	}
 	return results, nil
 }
+
+// jointOutcomes is a message with some outcomes of one block and their joint proof.
+type jointOutcomes interface {
+	GetBlock() *zuvarov1.ConfirmedBlock
+	GetIndexes() []uint32
+	GetOutcomes() [][]byte
+	GetProof() []byte
+}
+
+func (c *Client) verifyJointOutcomes(ctx context.Context, n *node, message jointOutcomes) (*verify.OutcomeRange, error) {
+	confirmation, err := c.chain.verifyConfirmation(ctx, n, message.GetBlock().GetConfirmation())
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]types.Outcome, len(message.GetOutcomes()))
+	for offset, encoded := range message.GetOutcomes() {
+		if outcomes[offset], err = types.DecodeOutcome(encoded); err != nil {
+			return nil, err
+		}
+	}
+	proof, err := verify.DecodeHashes(message.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	return confirmation.VerifyScatteredOutcomes(outcomes, message.GetIndexes(), message.GetBlock().GetOutcomeCount(), proof)
+}

@@ -204,7 +204,8 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	d.lastErr = err
 	batch.setAttempt(nil)
 	code := getErrorCode(err)
-	if code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && batch.check.isPending() {
+	// A node lacks the history if it cannot read the block of a probable use.
+	if (code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED || lacksHistory(err)) && batch.check.isPending() {
 		d.firm.ownChecks.recordFailure()
 		d.replaceBatch(batch)
 		return

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
@@ -345,7 +346,33 @@ func (n *fakeNode) GetReceipts(_ context.Context, request *connect.Request[zuvar
 			Position: position, Outcome: block.Outcomes[position.GetIndex()].AppendTo(nil), Proof: proveRange(block, position.GetIndex(), 1),
 		})
 	}
+	if request.Msg.GetIsCompact() && view.Genesis.GetContextVersion() >= types.ContextVersion4 {
+		response = &zuvarov1.GetReceiptsResponse{Subsets: joinProofs(view, response.GetProofs())}
+	}
 	return connect.NewResponse(response), nil
+}
+
+// joinProofs takes proofs by ascending position.
+func joinProofs(view *proofchain.Chain, proofs []*zuvarov1.OutcomeProof) (subsets []*zuvarov1.OutcomeSubset) {
+	for len(proofs) > 0 {
+		block := view.Blocks[proofs[0].GetPosition().GetHeight()-1]
+		subset, indexes, nodes := &zuvarov1.OutcomeSubset{Block: newConfirmedBlock(block)}, []int(nil), map[[2]int][]byte{}
+		for ; len(proofs) > 0 && proofs[0].GetPosition().GetHeight() == subset.GetBlock().GetHeight(); proofs = proofs[1:] {
+			if index, path := proofs[0].GetPosition().GetIndex(), proofs[0].GetProof(); !slices.Contains(subset.GetIndexes(), index) {
+				subset.Indexes, subset.Outcomes, indexes = append(subset.Indexes, index), append(subset.Outcomes, proofs[0].GetOutcome()), append(indexes, int(index))
+				crypto.ProveMerkleRange(int(index), 1, len(block.Outcomes), func(depth, index int) (_ types.Hash) {
+					nodes[[2]int{depth, index}], path = path[:crypto.HashSize], path[crypto.HashSize:]
+					return
+				})
+			}
+		}
+		crypto.ProveMerkleSubset(indexes, len(block.Outcomes), func(depth, index int) (_ types.Hash) {
+			subset.Proof = append(subset.Proof, nodes[[2]int{depth, index}]...)
+			return
+		})
+		subsets = append(subsets, subset)
+	}
+	return subsets
 }
 
 // GetAccount knows account 1, whose balance is the node's height.

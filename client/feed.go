@@ -215,26 +215,13 @@ func compactEntries(response *zuvarov1.ReadFeedResponse) error {
 
 // verifyFeedBlock returns the entries of message in order, of which there is at least one.
 func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1.FeedBlock, firmNames []string) ([]FeedEntry, error) {
-	confirmation, err := c.chain.verifyConfirmation(ctx, n, message.GetBlock().GetConfirmation())
+	verified, err := c.verifyJointOutcomes(ctx, n, message)
 	if err != nil {
 		return nil, err
 	}
-	sides, outcomes := message.GetSides(), make([]types.Outcome, len(message.GetOutcomes()))
+	sides, outcomes, confirmation := message.GetSides(), verified.Outcomes, verified.Confirmation
 	if len(sides) != len(outcomes) {
 		return nil, fmt.Errorf("%w: %d outcomes of the feed have %d sides", verify.ErrInvalid, len(outcomes), len(sides))
-	}
-	for offset, encoded := range message.GetOutcomes() {
-		if outcomes[offset], err = types.DecodeOutcome(encoded); err != nil {
-			return nil, err
-		}
-	}
-	proof, err := verify.DecodeHashes(message.GetProof())
-	if err != nil {
-		return nil, err
-	}
-	verified, err := confirmation.VerifyScatteredOutcomes(outcomes, message.GetIndexes(), message.GetBlock().GetOutcomeCount(), proof)
-	if err != nil {
-		return nil, err
 	}
 	entryCount := len(sides) + bytes.Count(sides, []byte{zuvarov1.GetFeedSide(true) | zuvarov1.GetFeedSide(false)})
 	entries, receipts, blockTime := make([]FeedEntry, 0, entryCount), make([]Result, len(outcomes)), confirmation.Header.Payload.Time.ToTime()

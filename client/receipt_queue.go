@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxReceiptRequestRows keeps a GetReceipts response near one megabyte.
+	// maxReceiptRequestRows keeps a GetReceipts response below one megabyte.
 	maxReceiptRequestRows = 1024
 	// maxReceiptRequestBlocks bounds the work of one request, which a timeout would discard: the node reads each
 	// block, and the client verifies it. The blocks of all requests in flight fit in maxCachedBlocks.
@@ -57,7 +57,7 @@ type receiptQueue struct {
 	slots *semaphore.Weighted
 
 	mutex sync.Mutex
-	// waitingRows has the rows that no request has taken.
+	// waitingRows has the rows that no request has taken, and behind those some that one has.
 	waitingRows map[firmHeight][]*queuedReceipt
 	// progressTime is when a request last succeeded.
 	progressTime time.Time
@@ -101,12 +101,13 @@ func (q *receiptQueue) takeRows(own []*queuedReceipt, maxRowCount int, done chan
 		}
 	}
 	for key := range keys {
-		q.waitingRows[key] = slices.DeleteFunc(q.waitingRows[key], func(queued *queuedReceipt) bool {
-			if queued.done == nil && len(taken) < maxRowCount {
-				queued.done, taken = done, append(taken, queued)
+		waiting := q.waitingRows[key]
+		for ; len(waiting) > 0 && (waiting[0].done != nil || len(taken) < maxRowCount); waiting[0], waiting = nil, waiting[1:] {
+			if waiting[0].done == nil {
+				waiting[0].done, taken = done, append(taken, waiting[0])
 			}
-			return queued.done != nil
-		})
+		}
+		q.waitingRows[key] = waiting
 		if len(q.waitingRows[key]) == 0 {
 			delete(q.waitingRows, key)
 		}

@@ -86,7 +86,7 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 
 func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 	// A request that has lost a race may outlive the caller's ownership of rows.
-	message, claims := &zuvarov1.GetReceiptsRequest{}, make([]row, len(rows))
+	message, claims := &zuvarov1.GetReceiptsRequest{IsCompact: true}, make([]row, len(rows))
 	workTime := receiptQueueTime + time.Duration(len(rows))*receiptRowTime
 	for index, row := range rows {
 		message.Positions, claims[index] = append(message.Positions, convertPosition(row.firstUse)), *row
@@ -122,10 +122,7 @@ func (c *Client) getReceiptNodes(f *firm, height types.Height) []*node {
 // verifyReceipts returns for each of rows the one outcome that uses its reference, or a lookalike. It returns StatusUnknown if
 // response proves that firstUse holds another outcome: that is the fault of an index, and not of n.
 func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, firmID types.FirmID, rows []row) ([]Result, error) {
-	if len(response.GetProofs()) != len(rows) || len(response.GetBlocks()) > len(rows) {
-		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(rows))
-	}
-	results, err := c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
+	results, err := c.verifyReceiptProofs(ctx, n, response, rows)
 	for index, result := range results {
 		row := &rows[index]
 		if position := (types.Position{Height: result.Height, Index: result.Index}); position != row.firstUse {
@@ -136,6 +133,34 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 		}
 	}
 	return results, err
+}
+
+// verifyReceiptProofs returns one result for each of rows. A node of release 0.4.0 sends separate proofs.
+func (c *Client) verifyReceiptProofs(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, rows []row) ([]Result, error) {
+	if len(response.GetProofs()) == len(rows) && len(response.GetBlocks()) <= len(rows) {
+		return c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
+	}
+	subsets, outcomeCount := map[types.Height]*zuvarov1.OutcomeSubset{}, 0
+	for _, subset := range response.GetSubsets() {
+		subsets[types.Height(subset.GetBlock().GetHeight())], outcomeCount = subset, outcomeCount+len(subset.GetOutcomes())
+	}
+	results := make([]Result, len(rows))
+	var outcomes *verify.OutcomeRange
+	for index := range rows {
+		position := rows[index].firstUse
+		offset, isFound := slices.BinarySearch(subsets[position.Height].GetIndexes(), position.Index)
+		if !isFound || outcomeCount > len(rows) {
+			return nil, fmt.Errorf("%w: the answer has %d outcomes for %d positions, expected at most as many, and the one at %v", verify.ErrInvalid, outcomeCount, len(rows), position)
+		}
+		if index == 0 || position.Height != rows[index-1].firstUse.Height {
+			var err error
+			if outcomes, err = c.verifyJointOutcomes(ctx, n, subsets[position.Height]); err != nil {
+				return nil, err
+			}
+		}
+		results[index] = c.newResult(outcomes, offset)
+	}
+	return results, nil
 }
 
 // compareWithFirstResults returns the first results if the whole entry repeats them. If any used

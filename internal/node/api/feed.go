@@ -222,12 +222,8 @@ func (p *feedPage) addFeedBlock(block *history.Block, confirmed *zuvarov1.Confir
 		indexes, previousIndex = append(indexes, index), index
 	}
 	outcomes, proof := block.Results.ProveOutcomes(indexes)
-	message.Outcomes, message.Proof = make([][]byte, len(outcomes)), concatenateHashes(proof)
-	buffer := make([]byte, 0, len(outcomes)*feedOutcomeBytes/2)
+	message.Outcomes, message.Proof = encodeOutcomes(outcomes), concatenateHashes(proof)
 	for offset := range outcomes {
-		start := len(buffer)
-		buffer = outcomes[offset].AppendTo(buffer)
-		message.Outcomes[offset] = buffer[start:]
 		for id := len(p.response.FirmNames); id <= int(outcomes[offset].Firm); id++ {
 			p.response.FirmNames = append(p.response.FirmNames, p.getFirmName(types.FirmID(id)))
 		}

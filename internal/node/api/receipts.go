@@ -31,12 +31,15 @@ func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuva
 			return nil, err
 		}
 	}
-	response := &zuvarov1.GetReceiptsResponse{Proofs: make([]*zuvarov1.OutcomeProof, len(positions))}
-	var block *history.Block
 	indexesByHeight := map[types.Height][]uint32{}
 	for _, position := range positions {
 		indexesByHeight[position.Height] = append(indexesByHeight[position.Height], position.Index)
 	}
+	if request.Msg.IsCompact {
+		return s.proveSubsets(ctx, caller, indexesByHeight)
+	}
+	response := &zuvarov1.GetReceiptsResponse{Proofs: make([]*zuvarov1.OutcomeProof, len(positions))}
+	var block *history.Block
 	for _, index := range orderByHeight(positions) {
 		if height := positions[index].Height; block == nil || block.GetHeight() != height {
 			var confirmed *receiptBlock
@@ -193,12 +196,12 @@ func (s *service) readConfirmedBlock(ctx context.Context, height types.Height, i
 
 // proveOutcomeTo returns the outcome at index if the caller is party to it.
 func (s *service) proveOutcomeTo(caller *caller, block *history.Block, index uint32) (*provenOutcome, error) {
-	if count := block.Results.GetOutcomeCount(); int(index) >= count {
-		return nil, newError(codeNotFound, "height %d has %d outcomes, so none has index %d", block.GetHeight(), count, index)
+	if err := checkOutcomeIndex(block, index); err != nil {
+		return nil, err
 	}
 	outcome := proveOutcome(block, index)
 	if !s.canReadOutcome(caller, &outcome.Outcome) {
-		return nil, newError(codePermissionDenied, "the caller is not party to the outcome at height %d, index %d", block.GetHeight(), index)
+		return nil, newNoPartyError(block, index)
 	}
 	return outcome, nil
 }

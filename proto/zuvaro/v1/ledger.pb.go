@@ -1052,8 +1052,10 @@ func (x *UsedReference) GetIsUnconfirmed() bool {
 }
 
 type GetReceiptsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Positions     []*Position            `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Positions []*Position            `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Returns subsets in place of blocks and proofs.
+	IsCompact     bool `protobuf:"varint,2,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,11 +1097,20 @@ func (x *GetReceiptsRequest) GetPositions() []*Position {
 	return nil
 }
 
+func (x *GetReceiptsRequest) GetIsCompact() bool {
+	if x != nil {
+		return x.IsCompact
+	}
+	return false
+}
+
 type GetReceiptsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Blocks []*ConfirmedBlock      `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// One proof for each requested position, in order.
-	Proofs        []*OutcomeProof `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs []*OutcomeProof `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// One for each requested height, in ascending order.
+	Subsets       []*OutcomeSubset `protobuf:"bytes,3,rep,name=subsets,proto3" json:"subsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1159,85 @@ func (x *GetReceiptsResponse) GetProofs() []*OutcomeProof {
 	return nil
 }
 
+func (x *GetReceiptsResponse) GetSubsets() []*OutcomeSubset {
+	if x != nil {
+		return x.Subsets
+	}
+	return nil
+}
+
+// OutcomeSubset has some outcomes of one block, with one proof for all.
+type OutcomeSubset struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *ConfirmedBlock        `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// Ascending, without repetitions.
+	Indexes []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// For each index, the encoded outcome.
+	Outcomes [][]byte `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The joint Merkle proof, as in FeedBlock.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeSubset) Reset() {
+	*x = OutcomeSubset{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeSubset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeSubset) ProtoMessage() {}
+
+func (x *OutcomeSubset) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeSubset.ProtoReflect.Descriptor instead.
+func (*OutcomeSubset) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OutcomeSubset) GetBlock() *ConfirmedBlock {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *OutcomeSubset) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *OutcomeSubset) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *OutcomeSubset) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // GetTransferRequest selects a transfer either by position, or by firm and reference.
 type GetTransferRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,7 +1252,7 @@ type GetTransferRequest struct {
 
 func (x *GetTransferRequest) Reset() {
 	*x = GetTransferRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1264,7 @@ func (x *GetTransferRequest) String() string {
 func (*GetTransferRequest) ProtoMessage() {}
 
 func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1277,7 @@ func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransferRequest) GetPosition() *Position {
@@ -1231,7 +1321,7 @@ type GetTransferResponse struct {
 
 func (x *GetTransferResponse) Reset() {
 	*x = GetTransferResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1333,7 @@ func (x *GetTransferResponse) String() string {
 func (*GetTransferResponse) ProtoMessage() {}
 
 func (x *GetTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1346,7 @@ func (x *GetTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetTransferResponse) GetTransfer() *Transfer {
@@ -1299,7 +1389,7 @@ type ReadConsistency struct {
 
 func (x *ReadConsistency) Reset() {
 	*x = ReadConsistency{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1401,7 @@ func (x *ReadConsistency) String() string {
 func (*ReadConsistency) ProtoMessage() {}
 
 func (x *ReadConsistency) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1414,7 @@ func (x *ReadConsistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsistency.ProtoReflect.Descriptor instead.
 func (*ReadConsistency) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadConsistency) GetMinHeight() uint64 {
@@ -1352,7 +1442,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1454,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1467,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Account) GetId() uint64 {
@@ -1439,7 +1529,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1541,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1554,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountRequest) GetId() uint64 {
@@ -1491,7 +1581,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1593,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1606,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -1545,7 +1635,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1647,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1660,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -1607,7 +1697,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1709,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1722,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAccountsResponse) GetHeight() uint64 {
@@ -1672,7 +1762,7 @@ type AccountsProof struct {
 
 func (x *AccountsProof) Reset() {
 	*x = AccountsProof{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1774,7 @@ func (x *AccountsProof) String() string {
 func (*AccountsProof) ProtoMessage() {}
 
 func (x *AccountsProof) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1787,7 @@ func (x *AccountsProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsProof.ProtoReflect.Descriptor instead.
 func (*AccountsProof) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountsProof) GetConfirmation() []byte {
@@ -1744,7 +1834,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1846,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1859,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccountRange) GetFirstIndex() uint32 {
@@ -1808,7 +1898,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1910,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1923,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type ListAssetsResponse struct {
@@ -1846,7 +1936,7 @@ type ListAssetsResponse struct {
 
 func (x *ListAssetsResponse) Reset() {
 	*x = ListAssetsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1948,7 @@ func (x *ListAssetsResponse) String() string {
 func (*ListAssetsResponse) ProtoMessage() {}
 
 func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1961,7 @@ func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsResponse.ProtoReflect.Descriptor instead.
 func (*ListAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAssetsResponse) GetHeight() uint64 {
@@ -1900,7 +1990,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2002,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2015,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Asset) GetCode() string {
@@ -1957,7 +2047,7 @@ type ListFirmsRequest struct {
 
 func (x *ListFirmsRequest) Reset() {
 	*x = ListFirmsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2059,7 @@ func (x *ListFirmsRequest) String() string {
 func (*ListFirmsRequest) ProtoMessage() {}
 
 func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2072,7 @@ func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsRequest.ProtoReflect.Descriptor instead.
 func (*ListFirmsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 type ListFirmsResponse struct {
@@ -1995,7 +2085,7 @@ type ListFirmsResponse struct {
 
 func (x *ListFirmsResponse) Reset() {
 	*x = ListFirmsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2097,7 @@ func (x *ListFirmsResponse) String() string {
 func (*ListFirmsResponse) ProtoMessage() {}
 
 func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2110,7 @@ func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsResponse.ProtoReflect.Descriptor instead.
 func (*ListFirmsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListFirmsResponse) GetHeight() uint64 {
@@ -2049,7 +2139,7 @@ type Firm struct {
 
 func (x *Firm) Reset() {
 	*x = Firm{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2151,7 @@ func (x *Firm) String() string {
 func (*Firm) ProtoMessage() {}
 
 func (x *Firm) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2164,7 @@ func (x *Firm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firm.ProtoReflect.Descriptor instead.
 func (*Firm) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Firm) GetId() uint32 {
@@ -2184,12 +2274,20 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"G\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"f\n" +
 	"\x12GetReceiptsRequest\x121\n" +
-	"\tpositions\x18\x01 \x03(\v2\x13.zuvaro.v1.PositionR\tpositions\"y\n" +
+	"\tpositions\x18\x01 \x03(\v2\x13.zuvaro.v1.PositionR\tpositions\x12\x1d\n" +
+	"\n" +
+	"is_compact\x18\x02 \x01(\bR\tisCompact\"\xad\x01\n" +
 	"\x13GetReceiptsResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12/\n" +
-	"\x06proofs\x18\x02 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs\"\xa9\x01\n" +
+	"\x06proofs\x18\x02 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs\x122\n" +
+	"\asubsets\x18\x03 \x03(\v2\x18.zuvaro.v1.OutcomeSubsetR\asubsets\"\x8c\x01\n" +
+	"\rOutcomeSubset\x12/\n" +
+	"\x05block\x18\x01 \x01(\v2\x19.zuvaro.v1.ConfirmedBlockR\x05block\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x1a\n" +
+	"\boutcomes\x18\x03 \x03(\fR\boutcomes\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa9\x01\n" +
 	"\x12GetTransferRequest\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x1c\n" +
@@ -2277,7 +2375,7 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
 	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
@@ -2294,85 +2392,88 @@ var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*UsedReference)(nil),           // 12: zuvaro.v1.UsedReference
 	(*GetReceiptsRequest)(nil),      // 13: zuvaro.v1.GetReceiptsRequest
 	(*GetReceiptsResponse)(nil),     // 14: zuvaro.v1.GetReceiptsResponse
-	(*GetTransferRequest)(nil),      // 15: zuvaro.v1.GetTransferRequest
-	(*GetTransferResponse)(nil),     // 16: zuvaro.v1.GetTransferResponse
-	(*ReadConsistency)(nil),         // 17: zuvaro.v1.ReadConsistency
-	(*Account)(nil),                 // 18: zuvaro.v1.Account
-	(*GetAccountRequest)(nil),       // 19: zuvaro.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 20: zuvaro.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),      // 21: zuvaro.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),     // 22: zuvaro.v1.GetAccountsResponse
-	(*AccountsProof)(nil),           // 23: zuvaro.v1.AccountsProof
-	(*AccountRange)(nil),            // 24: zuvaro.v1.AccountRange
-	(*ListAssetsRequest)(nil),       // 25: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),      // 26: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                   // 27: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),        // 28: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),       // 29: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                    // 30: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),          // 31: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                   // 32: zuvaro.v1.Error
-	(*Position)(nil),                // 33: zuvaro.v1.Position
-	(*OutcomeProof)(nil),            // 34: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),             // 35: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                // 36: zuvaro.v1.Transfer
+	(*OutcomeSubset)(nil),           // 15: zuvaro.v1.OutcomeSubset
+	(*GetTransferRequest)(nil),      // 16: zuvaro.v1.GetTransferRequest
+	(*GetTransferResponse)(nil),     // 17: zuvaro.v1.GetTransferResponse
+	(*ReadConsistency)(nil),         // 18: zuvaro.v1.ReadConsistency
+	(*Account)(nil),                 // 19: zuvaro.v1.Account
+	(*GetAccountRequest)(nil),       // 20: zuvaro.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 21: zuvaro.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 22: zuvaro.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 23: zuvaro.v1.GetAccountsResponse
+	(*AccountsProof)(nil),           // 24: zuvaro.v1.AccountsProof
+	(*AccountRange)(nil),            // 25: zuvaro.v1.AccountRange
+	(*ListAssetsRequest)(nil),       // 26: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),      // 27: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                   // 28: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),        // 29: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),       // 30: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                    // 31: zuvaro.v1.Firm
+	(*ConfirmedBlock)(nil),          // 32: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                   // 33: zuvaro.v1.Error
+	(*Position)(nil),                // 34: zuvaro.v1.Position
+	(*OutcomeProof)(nil),            // 35: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),             // 36: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                // 37: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	31, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	32, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	3,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
 	2,  // 2: zuvaro.v1.SubmitBatchesResponse.windows:type_name -> zuvaro.v1.FirmWindow
 	4,  // 3: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	32, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	33, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
 	5,  // 5: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	33, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	33, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	34, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	34, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	34, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	35, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
 	8,  // 9: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	31, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	32, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	3,  // 11: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	33, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	34, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
 	10, // 13: zuvaro.v1.CheckReferencesRequest.transfers:type_name -> zuvaro.v1.TransferTerms
-	35, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	36, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
 	12, // 15: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	33, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	33, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	31, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	34, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	33, // 20: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	36, // 21: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	31, // 22: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	34, // 23: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
-	17, // 24: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	18, // 25: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
-	17, // 26: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	18, // 27: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
-	23, // 28: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
-	24, // 29: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
-	27, // 30: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	30, // 31: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 32: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	6,  // 33: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	9,  // 34: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	13, // 35: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	15, // 36: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	19, // 37: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	21, // 38: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	25, // 39: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	28, // 40: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 41: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	7,  // 42: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	11, // 43: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	14, // 44: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	16, // 45: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	20, // 46: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	22, // 47: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	26, // 48: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	29, // 49: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	41, // [41:50] is the sub-list for method output_type
-	32, // [32:41] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	34, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	34, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	32, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	35, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	15, // 20: zuvaro.v1.GetReceiptsResponse.subsets:type_name -> zuvaro.v1.OutcomeSubset
+	32, // 21: zuvaro.v1.OutcomeSubset.block:type_name -> zuvaro.v1.ConfirmedBlock
+	34, // 22: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	37, // 23: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	32, // 24: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	35, // 25: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	18, // 26: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	19, // 27: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
+	18, // 28: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	19, // 29: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
+	24, // 30: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
+	25, // 31: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
+	28, // 32: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	31, // 33: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 34: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	6,  // 35: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	9,  // 36: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	13, // 37: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	16, // 38: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	20, // 39: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	22, // 40: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	26, // 41: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	29, // 42: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 43: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	7,  // 44: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	11, // 45: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	14, // 46: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	17, // 47: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	21, // 48: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	23, // 49: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	27, // 50: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	30, // 51: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -2387,7 +2488,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
