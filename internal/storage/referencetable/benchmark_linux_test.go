@@ -3,6 +3,7 @@ package referencetable
 import (
 	"context"
 	"flag"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -134,8 +135,8 @@ func (t *benchmarkTables) evictFiles() (byteCount int64) {
 }
 
 // measureLookups makes calls of 50 rows that are all used or all unused, and checks each answer.
-func (t *benchmarkTables) measureLookups(name string, isUsed bool, beforeCall func()) {
-	const callCount, rowCount = 400, 50
+func (t *benchmarkTables) measureLookups(name string, isUsed bool, callCount int, beforeCall func()) {
+	const rowCount = 50
 	random, latencies := rand.New(rand.NewPCG(5, 6)), []time.Duration(nil)
 	readCount, cpuTime := t.disk.readCount.Load(), time.Duration(0)
 	for range callCount {
@@ -157,8 +158,8 @@ func (t *benchmarkTables) measureLookups(name string, isUsed bool, beforeCall fu
 		}
 	}
 	slices.Sort(latencies)
-	t.b.Logf("%s: %.2f reads and %v of CPU a row; a call of %d rows takes %v, p99 %v", name, float64(t.disk.readCount.Load()-readCount)/callCount/rowCount,
-		cpuTime/callCount/rowCount, rowCount, latencies[callCount/2], latencies[callCount*99/100])
+	t.b.Logf("%s: %.2f reads and %v of CPU a row; a call of %d rows takes %v, p99 %v", name, float64(t.disk.readCount.Load()-readCount)/float64(callCount*rowCount),
+		cpuTime/time.Duration(callCount*rowCount), rowCount, latencies[callCount/2], latencies[callCount*99/100])
 }
 
 func (t *benchmarkTables) reportResults() {
@@ -167,30 +168,39 @@ func (t *benchmarkTables) reportResults() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	t.reportPerReference(float64(t.evictFiles()), "disk-B/reference")
-	t.measureLookups("cold miss", false, func() { t.evictFiles() })
-	t.measureLookups("cold hit", true, func() { t.evictFiles() })
-	for _, name := range []string{"warm-up", "cached miss"} {
-		t.measureLookups(name, false, func() {})
+	t.measureLookups("cold miss", false, 400, func() { t.evictFiles() })
+	t.measureLookups("cold hit", true, 400, func() { t.evictFiles() })
+	for _, cached := range t.log.getState().tables {
+		reader := chaintest.Must(vfs.OpenReader(vfs.OS{}, t.files.getPath(cached.getFileName())))
+		chaintest.Must(io.Copy(io.Discard, reader))
+		requireNoError(t.b, reader.Close())
 	}
+	t.measureLookups("cached miss", false, 20_000, func() {})
 	_, peak, _ := strings.Cut(string(chaintest.Must(os.ReadFile("/proc/self/status"))), "VmHWM:")
 	t.b.Logf("%d tables, peak resident size %s kB", len(t.log.getState().tables), strings.Fields(peak)[0])
 }
 
-// BenchmarkFollow grows a log height by height. It waits for the merges, as if the chain were slower than they are.
-func BenchmarkFollow(b *testing.B) {
-	t, buffers, start := startBenchmarkTables(b), new(appendBuffers), getCPUTime()
+// addHeights extends the log up to t.heightCount. It waits for the merges, as if the chain were slower than they are.
+func (t *benchmarkTables) addHeights() {
 	var entries []referencelog.Entry
-	for height := types.Height(1); height <= t.heightCount; height++ {
+	for buffers, height := new(appendBuffers), t.log.getState().head.height+1; height <= t.heightCount; height++ {
 		entries = generateEntries(entries, height)
-		requireNoError(b, t.log.addHeight(height, types.Hash{}, entries, buffers))
-		requireNoError(b, t.boundRecentSets(b.Context()))
+		requireNoError(t.b, t.log.addHeight(height, types.Hash{}, entries, buffers))
+		requireNoError(t.b, t.boundRecentSets(t.b.Context()))
 		t.waitForMerges()
 	}
+}
+
+// BenchmarkFollow grows a log height by height.
+func BenchmarkFollow(b *testing.B) {
+	t, start := startBenchmarkTables(b), getCPUTime()
+	t.addHeights()
 	t.reportPerReference(float64(getCPUTime()-start), "CPU-ns/reference")
 	t.reportResults()
 }
 
-// BenchmarkImport fetches a log shard by shard from the files of another node, which it deletes as it goes.
+// BenchmarkImport fetches a log shard by shard from the files of another node, which it deletes as it goes. It then
+// adds 5% more, so that the lookups find as many tables as on a running node.
 func BenchmarkImport(b *testing.B) {
 	source, t := startBenchmarkTables(b), startBenchmarkTables(b)
 	var entries []referencelog.Entry
@@ -227,5 +237,7 @@ func BenchmarkImport(b *testing.B) {
 	t.waitForMerges()
 	b.ReportMetric(float64(t.heightCount*rowsPerHeight)/time.Since(start).Seconds()/1e6, "M/s-until-merged")
 	t.reportPerReference(float64(getCPUTime()-startCPUTime), "CPU-ns/reference-of-both-nodes")
+	t.heightCount += t.heightCount / 20
+	t.addHeights()
 	t.reportResults()
 }

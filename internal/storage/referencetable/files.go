@@ -23,7 +23,9 @@ type directory struct {
 	fileSystem vfs.FS
 	path       string
 	// segmentSize is the size of each file of a log.
-	segmentSize     int64
+	segmentSize int64
+	// maxFilterBytes bounds the filters of all tables.
+	maxFilterBytes  int64
 	lastTableNumber atomic.Uint64
 	openTableCount  atomic.Int64
 

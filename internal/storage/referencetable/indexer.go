@@ -97,9 +97,11 @@ func (d *directory) createTable(ctx context.Context, pages pageRange, pairCount 
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(writeTable(ctx, created, file, source), file.Close()); err != nil {
+	filtering := d.newFilteringSource(created, source)
+	if err := errors.Join(writeTable(ctx, created, file, filtering), file.Close()); err != nil {
 		return nil, errors.Join(err, vfs.RemoveIfExists(d.fileSystem, path))
 	}
+	created.filter.Store(new(filtering.filter)) // A pointer into filtering would keep its sources in memory.
 	d.keepOpen(created)
 	return created, nil
 }
@@ -194,8 +196,11 @@ func (l *firmLog) indexPages(ctx context.Context, chunkPageCount int64, buffers 
 	return true, nil
 }
 
-// runIndexing repairs or indexes a part of the first log that needs it.
+// runIndexing updates a filter, or repairs or indexes a part of the first log that needs it.
 func (t *Tables) runIndexing(ctx context.Context, buffers *sortBuffers) (isChanged bool, err error) {
+	if t.updateFilters(ctx) {
+		return true, nil
+	}
 	for _, log := range t.listActiveLogs() {
 		isRepaired, repairErr := t.repairLog(log)
 		if isRepaired {

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// Once the reads of probeKeyCount keys take minDiskReadTime each, the table is not in the page cache, and a lookup continues
+	// Once the reads of probeKeyCount or more keys take minDiskReadTime each, the table is not in the page cache, and a lookup continues
 	// with up to maxDiskReaders goroutines, so that their reads overlap.
 	probeKeyCount   = 2
-	minDiskReadTime = 40 * time.Microsecond
+	minDiskReadTime = 20 * time.Microsecond
 	maxDiskReaders  = 16
 	// maxCandidates bounds the outcomes that one query makes the node read.
 	maxCandidates = 64
@@ -49,9 +49,7 @@ func (v *firmView) addLog(log *firmLog, keys []uint64) (_ types.Height, isComple
 		return 0, false
 	}
 	view := logView{log: log, logState: log.logState}
-	for _, key := range keys {
-		view.pages = log.recent.findPages(view.pages, key)
-	}
+	view.pages = log.recent.findPages(keys)
 	v.logs = append(v.logs, view)
 	return log.head.height, true
 }
@@ -195,6 +193,9 @@ func (t *Tables) searchFormerIndex(ctx context.Context, found *Candidates) (err 
 
 // searchTable returns the pages that t has for any of keys.
 func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (pages []int64, err error) {
+	if keys = t.getFilter().selectKeys(keys); len(keys) == 0 {
+		return nil, nil
+	}
 	file, err := d.openTable(t)
 	if err != nil {
 		return nil, err
@@ -212,7 +213,7 @@ func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (p
 		if pages, err = searchKeys(pages, chunk, buffer); err != nil {
 			return nil, err
 		}
-		keys, isCached = keys[len(chunk):], time.Since(start) < time.Duration(len(chunk))*minDiskReadTime/2
+		keys, isCached = keys[len(chunk):], time.Since(start) < time.Duration(len(chunk))*minDiskReadTime
 	}
 	if len(keys) == 0 {
 		return pages, nil

@@ -3,6 +3,8 @@ package referencetable
 import (
 	"math/bits"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 )
 
 const (
@@ -10,6 +12,7 @@ const (
 	pageOffsetBits = 64 - keyBits
 	pageOffsetMask = 1<<pageOffsetBits - 1
 	minSlotCount   = 16
+	prefetchCount  = 128
 )
 
 // slotMultiplier is secret, so that no firm can choose references whose slots collide.
@@ -44,8 +47,11 @@ func (s *recentSet) addPairs(packedPairs []uint64, firstPage int64) {
 			}
 		}
 	}
-	for _, packed := range packedPairs {
-		s.insertValue(packed + uint64(firstPage-s.firstPage) + 1)
+	for run := range slices.Chunk(packedPairs, prefetchCount) {
+		s.prefetchSlots(run, pageOffsetBits)
+		for _, packed := range run {
+			s.insertValue(packed + uint64(firstPage-s.firstPage) + 1)
+		}
 	}
 }
 
@@ -59,12 +65,27 @@ func (s *recentSet) insertValue(value uint64) {
 	}
 }
 
-// findPages appends the pages that have key.
-func (s *recentSet) findPages(pages []int64, key uint64) []int64 {
-	for slot, mask := s.getHomeSlot(key), uint64(len(s.slots)-1); s.slots[slot] != 0; slot = (slot + 1) & mask {
-		if value := s.slots[slot]; value>>pageOffsetBits == key {
-			pages = append(pages, s.firstPage+int64(value&pageOffsetMask)-1)
+// findPages returns the pages that have any of keys.
+func (s *recentSet) findPages(keys []uint64) (pages []int64) {
+	mask := uint64(len(s.slots) - 1)
+	for run := range slices.Chunk(keys, prefetchCount) {
+		s.prefetchSlots(run, 0)
+		for _, key := range run {
+			for slot := s.getHomeSlot(key); s.slots[slot] != 0; slot = (slot + 1) & mask {
+				if value := s.slots[slot]; value>>pageOffsetBits == key {
+					pages = append(pages, s.firstPage+int64(value&pageOffsetMask)-1)
+				}
+			}
 		}
 	}
 	return pages
+}
+
+// prefetchSlots loads the home slot of each value>>keyShift. No branch depends on a slot, so the cache misses overlap.
+func (s *recentSet) prefetchSlots(values []uint64, keyShift uint) {
+	var sum uint64
+	for _, value := range values {
+		sum += s.slots[s.getHomeSlot(value>>keyShift)]
+	}
+	runtime.KeepAlive(sum)
 }

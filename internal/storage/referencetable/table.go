@@ -63,6 +63,8 @@ type table struct {
 
 	// file is nil if the table is opened for each use.
 	file vfs.File
+	// filter is nil until it has been built.
+	filter atomic.Pointer[keyFilter]
 	// isSynced belongs to saveManifest once the table is installed.
 	isSynced bool
 	// isMerging is guarded by the writeMutex of the log.

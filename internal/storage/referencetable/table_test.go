@@ -17,7 +17,7 @@ func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
 		"both ends": func() uint64 { return (random.Uint64N(2000) - 1000) % (1 << keyBits) },
 		"any scale": func() uint64 { return random.Uint64N(2 << random.UintN(keyBits)) },
 	} {
-		files := &directory{fileSystem: crashfs.New(), path: testDirectory}
+		files := &directory{fileSystem: crashfs.New(), path: testDirectory, maxFilterBytes: 1 << 20}
 		requireNoError(t, files.fileSystem.CreateDirectory(testDirectory))
 		expected, firstPage := map[uint64][]int64{0: nil, 1<<keyBits - 1: nil}, int64(1<<31)
 		var tables []*table
@@ -35,6 +35,9 @@ func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
 			tables, firstPage = append(tables, chaintest.Must(files.createTable(t.Context(), pages, int64(len(source.packedPairs)), source))), pages.end
 		}
 		merged := chaintest.Must(files.writeMergedTable(t.Context(), tables, nil))
+		if name != "uniform" {
+			merged.filter.Store(new(merged.getFilter().halveFilter(merged.pairCount)))
+		}
 		for key, pages := range expected {
 			actual := chaintest.Must(files.searchTable(t.Context(), merged, []uint64{key}))
 			slices.Sort(pages)

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// DefaultCacheBytes holds the keys of the last million entries.
-	DefaultCacheBytes = 32 << 20
+	// DefaultCacheBytes holds the keys of the last million entries in one third, and the filters of 64 million in the others.
+	DefaultCacheBytes = 96 << 20
 	// bytesPerRecentPair covers a slot in a recent set that has just grown, and the sort that flushes it.
 	bytesPerRecentPair = 32
 	// commitQueueLength bounds the blocks that wait in memory. Others are read back from the store.
@@ -53,7 +53,7 @@ type Config struct {
 	History *history.History
 	// Scope selects the firms until SetScope. An added firm is fetched while the others stay available.
 	Scope Scope
-	// CacheBytes bounds the memory for the entries that are not yet in a table. The default is DefaultCacheBytes.
+	// CacheBytes bounds the memory for the entries that are not yet in a table, and for filters. The default is DefaultCacheBytes.
 	CacheBytes int64
 	// FormerIndex, which Close closes, GetAvailableDiskBytes and Logger may be nil.
 	FormerIndex           FormerIndex
@@ -67,6 +67,7 @@ type Config struct {
 type limits struct {
 	// maxRecentCount bounds the pairs of all recent sets, apart from their open pages.
 	maxRecentCount int
+	maxFilterBytes int64
 	// chunkPageCount imported pages are sorted at once, in 16 bytes for each entry.
 	chunkPageCount int64
 	// maxFanIn tables are merged at once during an import.
@@ -107,13 +108,17 @@ type Tables struct {
 
 func newTables(config Config) *Tables {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.limits = cmp.Or(config.limits, limits{
-		maxRecentCount: int(min(cmp.Or(config.CacheBytes, DefaultCacheBytes)/bytesPerRecentPair, 1<<28)), chunkPageCount: 1024, maxFanIn: 32,
-		segmentSize: 1 << 30, importPause: importPause, confirmTimeout: confirmTimeout,
+		maxRecentCount: int(min(config.CacheBytes/3/bytesPerRecentPair, 1<<28)), maxFilterBytes: config.CacheBytes / 3 * 2,
+		chunkPageCount: 1024, maxFanIn: 32, segmentSize: 1 << 30, importPause: importPause, confirmTimeout: confirmTimeout,
 	})
 	t := &Tables{
 		config: config, commits: make(chan *chain.Result, commitQueueLength), workersDone: make(chan struct{}),
-		files: &directory{fileSystem: config.FS, path: config.Directory, segmentSize: config.limits.segmentSize, unsyncedNames: map[string]struct{}{}},
+		files: &directory{
+			fileSystem: config.FS, path: config.Directory, segmentSize: config.limits.segmentSize, maxFilterBytes: config.limits.maxFilterBytes,
+			unsyncedNames: map[string]struct{}{},
+		},
 	}
 	t.scope.Store(&config.Scope)
 	t.tip.Store(new(chainTip))

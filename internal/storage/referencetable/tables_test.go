@@ -251,3 +251,18 @@ func TestFullDiskOnlyDelaysTheCoverage(t *testing.T) {
 	}
 	c.requireComplete(tables)
 }
+
+func TestFiltersStayWithinTheirLimitAndReturnAfterARestart(t *testing.T) {
+	c, first := newDamageFixture(t)
+	for _, tables := range []*steppedTables{first, c.openCompleteTables(first.disk.Clone())} {
+		var byteCount int64
+		for _, log := range tables.listLogs() {
+			for _, filtered := range log.tables {
+				byteCount += 8 * int64(len(filtered.getFilter()))
+			}
+		}
+		if byteCount == 0 || byteCount > testLimits.maxFilterBytes {
+			t.Errorf("the filters have %d bytes, expected 1 to %d", byteCount, testLimits.maxFilterBytes)
+		}
+	}
+}
