@@ -119,4 +119,4 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot write its archive, and prunes nothing meanwhile."
+          summary: "{{ $labels.instance }} cannot use its archive, or the archive does not grow. It prunes nothing meanwhile."

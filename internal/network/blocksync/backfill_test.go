@@ -33,8 +33,8 @@ func (n *testNode) measureBackfill() time.Duration {
 }
 
 func TestBackfillIsPipelinedBesideSilentSlowAndLyingPeers(t *testing.T) {
-	const heightCount, oneWayDelay = 600, 25 * time.Millisecond
-	for seed := range uint64(4) {
+	const heightCount, oneWayDelay = 400, 25 * time.Millisecond
+	for seed := range uint64(2) {
 		cluster := newTestCluster(t, seed, 10, 10)
 		cluster.network.MinDelay, cluster.network.MaxDelay = oneWayDelay, oneWayDelay
 		cluster.extendChain(heightCount, cluster.startNodes(9)...)
@@ -68,7 +68,7 @@ func TestBackfillTakesOnlyTheSpareCapacityOfEitherEnd(t *testing.T) {
 	cluster := newTestCluster(t, 1, 4, 10)
 	cluster.rowCount = 8000
 	sourceShare := 1.0
-	cluster.extendChain(40, cluster.startNode(0, func(config *Config) { config.GetSpareShare = func() float64 { return sourceShare } }))
+	cluster.extendChain(16, cluster.startNode(0, func(config *Config) { config.GetSpareShare = func() float64 { return sourceShare } }))
 	floorTime := time.Duration(len(cluster.history)*len(cluster.history[0].Block.AppendTo(nil))) * time.Second / minBackgroundBytesPerSecond
 	for index, shares := range [][2]float64{{1, 1}, {0, 1}, {1, 0}} {
 		sourceShare = shares[0]

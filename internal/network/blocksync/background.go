@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ type backgroundRequest struct {
 	maxBytes int64
 	// isEligible may be nil, which admits every peer.
 	isEligible func(*peer) bool
-	// isUrgent requests start before the others.
+	// isUrgent requests start before the others, and only their sources pace them: the node's own recovery is what keeps it busy.
 	isUrgent bool
 	// verify runs off the loop, at most once.
 	verify func(chunks [][]byte) error
@@ -116,12 +117,12 @@ func (f *backgroundFetcher) stopDownloads(request *backgroundRequest) {
 
 func (f *backgroundFetcher) startWaitingRequests() {
 	delay := f.budget.GetDelay(f.config.Loop.GetMonotonicTime(), serveBurst)
-	if delay == 0 {
-		f.waiting, delay = slices.DeleteFunc(f.waiting, f.tryStartRequest), minHedgeDelay
-	}
+	f.waiting = slices.DeleteFunc(f.waiting, func(request *backgroundRequest) bool {
+		return (delay == 0 || request.isUrgent) && f.tryStartRequest(request)
+	})
 	if len(f.waiting) > 0 && !f.isScheduled {
 		f.isScheduled = true
-		f.config.Loop.PostAfter(delay, func() {
+		f.config.Loop.PostAfter(min(cmp.Or(delay, minHedgeDelay), minHedgeDelay), func() {
 			f.isScheduled = false
 			f.startWaitingRequests()
 		})
@@ -202,7 +203,9 @@ func (f *backgroundFetcher) penalizeSource(failed *download) {
 
 func (f *backgroundFetcher) finishDownload(request *backgroundRequest, finished *download, err error) {
 	now := f.config.Loop.GetMonotonicTime()
-	f.budget.Spend(now, f.getCost(min(finished.objectBytes, int64(finished.receivedCount)*chunkBytes)))
+	if !request.isUrgent {
+		f.budget.Spend(now, f.getCost(min(finished.objectBytes, int64(finished.receivedCount)*chunkBytes)))
+	}
 	if err != nil {
 		f.penalizeSource(finished)
 		if !f.downloads.isActive(request.first) && !f.downloads.isActive(request.hedge) {

@@ -194,7 +194,7 @@ func (s *server) encodeObject(key objectKey) []byte {
 	height := types.Height(key.index)
 	switch key.kind {
 	case blockObject:
-		if committed, err := s.config.Store.GetFullHistory().ReadCommitted(height); err == nil {
+		if committed, err := s.config.Store.GetFullHistory().ReadUndecoded(height); err == nil {
 			return committed.Block.AppendTo((&commitProof{commit: committed.Commit, confirm: committed.Confirm}).appendTo(nil))
 		}
 	case commitObject:

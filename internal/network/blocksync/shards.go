@@ -165,10 +165,10 @@ func (s *shardSync) fetchSlot(transfer *logTransfer, key objectKey, isUrgent boo
 	slot := &shardSlot{start: int64(key.index), startTime: now}
 	switch {
 	case s.readArchivedShard != nil && now >= transfer.archiveRetryTime && (now < transfer.archivePreferenceEnd || !s.hasHolder(key)):
-		if s.fetcher.budget.GetDelay(now, serveBurst) > 0 {
+		if !isUrgent && s.fetcher.budget.GetDelay(now, serveBurst) > 0 {
 			return nil
 		}
-		s.fetchFromArchive(transfer, slot)
+		s.fetchFromArchive(transfer, slot, isUrgent)
 	case s.hasHolder(key):
 		s.fetchFromPeer(transfer, slot, key, isUrgent)
 	default:
@@ -199,7 +199,7 @@ func (s *shardSync) fetchFromPeer(transfer *logTransfer, slot *shardSlot, key ob
 	s.fetcher.startRequest(slot.request)
 }
 
-func (s *shardSync) fetchFromArchive(transfer *logTransfer, slot *shardSlot) {
+func (s *shardSync) fetchFromArchive(transfer *logTransfer, slot *shardSlot, isUrgent bool) {
 	index := slot.start / referencelog.ShardSize
 	slot.start = index * referencelog.ShardSize
 	var data []byte
@@ -207,7 +207,9 @@ func (s *shardSync) fetchFromArchive(transfer *logTransfer, slot *shardSlot) {
 	s.config.Loop.RunInBackground(func() { data, err = s.readArchivedShard(transfer.id, index) }, func() {
 		now := s.config.Loop.GetMonotonicTime()
 		slot.isFinished, slot.data, slot.err = true, data, err
-		s.fetcher.budget.Spend(now, s.fetcher.getCost(int64(len(data))))
+		if !isUrgent {
+			s.fetcher.budget.Spend(now, s.fetcher.getCost(int64(len(data))))
+		}
 		if err != nil { // The archive lacks the open shard.
 			transfer.archiveRetryTime = now + archiveRetryDelay
 		} else {

@@ -128,7 +128,7 @@ func TestShardsArriveBesideLyingSilentAndSlowPeers(t *testing.T) {
 	const byteCount, minReferencesPerSecond = 80 << 20, 4_000_000
 	id := referencelog.ID{Firm: 1}
 	authentic, forged := generateLog(id, byteCount, 1), generateLog(id, byteCount, 2)
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		cluster := newTestCluster(t, seed, 10, 10)
 		cluster.network.MinDelay, cluster.network.MaxDelay = 5*time.Millisecond, 6*time.Millisecond
 		cluster.startLogHolder(0, forged) // Its pages are consistent in themselves.

@@ -123,6 +123,8 @@ type Observation struct {
 	IsIndexIncomplete bool
 	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
 	HasForeignArchive bool
+	// ArchiveStall, unless it is nil, says that the archive has stopped growing.
+	ArchiveStall error
 	// IsArchiveUnchecked says that the archive has not shown whether it holds the pruned heights. That also sets State.LacksHistory.
 	IsArchiveUnchecked bool
 	// IsOutsideSet says that the node has a validator key, and that Validators does not have the node.
@@ -339,6 +341,7 @@ func (r *Report) addAlarms(o *Observation) {
 			strings.Join(o.FirmsWithoutReferenceFiles, ", ") + ", because " + referencefile.ErrOriginUndeclared.Error() + ". Then restart."},
 		{len(o.FirmsWithoutReferenceFiles) > 0 && !o.IsOriginAmbiguous, "This node lacks usable .references or .lookalikes files of " + strings.Join(o.FirmsWithoutReferenceFiles, ", ") +
 			", so it attests no row of theirs. Put the files beside the genesis file, and restart."},
+		{o.ArchiveStall != nil, fmt.Sprintf("Start the archive's writer, or set archive.writer to another node of the firm: %v.", o.ArchiveStall)},
 		{o.HasForeignArchive, "The archive has blocks of another branch, so this node neither prunes nor replaces them. Move the archive aside, or the objects that its log names."},
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},

@@ -24,9 +24,12 @@ const (
 func (n *node) logHealthChanges(ctx context.Context) {
 	var alarms []string
 	var isStallLogged bool
+	var missingReferenceBytes int64
 	// A node that has just started has committed no block yet.
 	for nextDiagnosisTime := time.Now().Add(minStallTime); wait.ForDelay(ctx, healthCheckInterval) == nil; {
-		n.commits.backfill.observeMissingCount(countHeights(n.listMissingHeights()), n.isCatchingUp())
+		previousBytes := missingReferenceBytes
+		missingReferenceBytes = n.countMissingReferenceBytes()
+		n.commits.backfill.observeMissingCount(countHeights(n.listMissingHeights()), n.isCatchingUp() || missingReferenceBytes < previousBytes)
 		n.replica.VisitView(n.updatePeers) // The peers depend on the backfill, which also changes on a stalled chain.
 		commitTime, _ := n.commits.getLastCommit()
 		n.prober.MeasureQuorumDelay(n.replica.State.GetView().Validators, n.home.NodeKey.GetPublicKey(), time.Since(commitTime) > minStallTime)

@@ -98,8 +98,9 @@ func (n *node) checkIndexCoverage(coveredHeight types.Height) error {
 		return fmt.Errorf("the index is closed: %w", err)
 	}
 	// The first heights of a new chain are no rebuild.
-	height, isEmpty := n.replica.State.GetView().GetHeight()-1, coveredHeight == 0 && (n.startHeight > 0 || len(n.index.ListGaps()) > 0)
-	if isEmpty || coveredHeight+maxIndexLagHeights < height {
+	height := n.replica.State.GetView().GetHeight() - 1
+	isNewChain := n.startHeight == 0 && len(n.index.ListGaps()) == 0 && (height == 0 || n.replica.Store.GetRanges().Contains(1))
+	if (coveredHeight == 0 && !isNewChain) || coveredHeight+maxIndexLagHeights < height {
 		return fmt.Errorf("indexing: the index covers %d of %d heights", coveredHeight, height)
 	}
 	return nil

@@ -157,6 +157,8 @@ func (n *node) registerStorageMetrics() {
 	}
 	addGauge("zuvaro_pruned_height", "Height up to which history is only in the archive.", blockStore.GetPrunedHeight)
 	addGauge("zuvaro_missing_heights", "Heights up to the tip that wait for backfill.", func() types.Height { return countHeights(blockStore.GetMissingHeights()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_missing_reference_bytes", Help: "Bytes of the indexed firms' reference logs that are still to be fetched."},
+		func() float64 { return float64(n.countMissingReferenceBytes()) })
 	addGauge("zuvaro_index_first_height", "First height that the index covers.", func() types.Height { return n.index.GetIndexedRange().First })
 	addGauge("zuvaro_index_last_height", "Last height that the index covers.", func() types.Height { return n.index.GetIndexedRange().Last })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_store_damage_total", Help: "Times that stored data was found damaged."},

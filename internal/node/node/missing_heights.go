@@ -63,6 +63,13 @@ func (n *node) checkBlocks() error {
 	return nil
 }
 
+func (n *node) countMissingReferenceBytes() (byteCount int64) {
+	for _, gap := range n.index.ListGaps() {
+		byteCount += gap.End - gap.Start
+	}
+	return byteCount
+}
+
 func countHeights(heights store.RangeSet) (count types.Height) {
 	for _, run := range heights {
 		count += run.Last - run.First + 1
@@ -88,7 +95,7 @@ type backfillTracker struct {
 	progressTime time.Time
 }
 
-// observeMissingCount takes a periodic sample. isSuspended says that catch-up has priority over backfill.
+// observeMissingCount takes a periodic sample. isSuspended says that catch-up or shard transfer has priority over backfill.
 func (t *backfillTracker) observeMissingCount(missingCount types.Height, isSuspended bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -58,6 +58,12 @@ func (h FullHistory) ReadCommitted(height types.Height) (*Committed, error) {
 	return readLocalOrArchived(h.store, height, h.store.ReadCommitted, Archive.ReadCommitted)
 }
 
+// ReadUndecoded is ReadCommitted for a caller that only encodes the block. Its slices may lack their bundles and batches.
+func (h FullHistory) ReadUndecoded(height types.Height) (*Committed, error) {
+	readLocal := func(height types.Height) (*Committed, error) { return h.store.readCommitted(height, wrapSlice) }
+	return readLocalOrArchived(h.store, height, readLocal, Archive.ReadCommitted)
+}
+
 // ReadConfirm is Store.ReadConfirm.
 func (h FullHistory) ReadConfirm(height types.Height) (*types.Aggregate, error) {
 	return readLocalOrArchived(h.store, height, h.store.ReadConfirm, Archive.ReadConfirm)

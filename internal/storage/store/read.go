@@ -19,7 +19,7 @@ func (s *Store) ReadCandidate(blockHash types.Hash) (*types.Block, error) {
 	}
 	reader := &logReader{log: s.log}
 	defer reader.close()
-	block, err := reader.readBlock(stored.block)
+	block, err := reader.readBlock(stored.block, decodeSlice)
 	if errors.Is(err, ErrDamaged) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -46,13 +46,28 @@ func (s *Store) ReadCommit(height types.Height) (commit *Commit, err error) {
 // ReadCommitted returns the block and certificates of height, or ErrNotFound. A height that turns out
 // to be damaged gives ErrDamaged and becomes missing.
 func (s *Store) ReadCommitted(height types.Height) (*Committed, error) {
+	return s.readCommitted(height, decodeSlice)
+}
+
+// sliceReader makes a slice of its bytes and their hash.
+type sliceReader func(data []byte, hash types.Hash) (*types.Slice, error)
+
+func decodeSlice(data []byte, hash types.Hash) (*types.Slice, error) {
+	return types.ReadSlice(codec.NewReader(data), hash)
+}
+
+func wrapSlice(data []byte, hash types.Hash) (*types.Slice, error) {
+	return &types.Slice{Bytes: data, Hash: hash}, nil
+}
+
+func (s *Store) readCommitted(height types.Height, readSlice sliceReader) (*Committed, error) {
 	var committed Committed
 	err := s.readHeight(height, func(reader *logReader, _ heightEntry, stored *storedCommit) (err error) {
 		if !stored.block.isSet() {
 			return fmt.Errorf("its block is %w", ErrNotFound)
 		}
 		committed.Commit = stored.Commit
-		committed.Block, err = reader.readBlock(stored.block)
+		committed.Block, err = reader.readBlock(stored.block, readSlice)
 		return err
 	})
 	if err == nil {
@@ -181,7 +196,7 @@ func decodeRecord[T any](reader *logReader, kind recordKind, at location, read f
 	return codec.Decode(payload, read)
 }
 
-func (r *logReader) readBlock(at location) (*types.Block, error) {
+func (r *logReader) readBlock(at location, readSlice sliceReader) (*types.Block, error) {
 	stored, err := decodeRecord(r, blockRecord, at, readStoredBlock)
 	if err != nil {
 		return nil, err
@@ -195,7 +210,7 @@ func (r *logReader) readBlock(at location) (*types.Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		if block.Slices[index], err = types.ReadSlice(codec.NewReader(data), stored.manifest.SliceHashes[index]); err != nil {
+		if block.Slices[index], err = readSlice(data, stored.manifest.SliceHashes[index]); err != nil {
 			return nil, err
 		}
 	}
