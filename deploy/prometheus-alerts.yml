@@ -73,7 +73,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is backfilling its history. Replace no other disk."
+          summary: "{{ $labels.instance }} is backfilling its history. Replace no other disk of its firm."
 
       - alert: ZuvaroDiskFull
         expr: max_over_time(zuvaro_disk_full[2m]) == 1

@@ -26,6 +26,8 @@ const (
 const (
 	// MaxLag is the number of heights by which a healthy node may trail another.
 	MaxLag = 3
+	// Firms replace disks independently while less than 1/recoveringPowerDivisor of the power lacks history.
+	recoveringPowerDivisor = 10
 	// lowDiskShare and maxClockOffset are also the thresholds of the shipped alert rules.
 	lowDiskShare   = 0.1
 	maxClockOffset = time.Second
@@ -123,8 +125,8 @@ type Observation struct {
 	IsIndexIncomplete bool
 	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
 	HasForeignArchive bool
-	// ArchiveStall, unless it is nil, says that the archive has stopped growing.
-	ArchiveStall error
+	// IsArchiveStalled says that the archive has stopped growing.
+	IsArchiveStalled bool
 	// IsArchiveUnchecked says that the archive has not shown whether it holds the pruned heights. That also sets State.LacksHistory.
 	IsArchiveUnchecked bool
 	// IsOutsideSet says that the node has a validator key, and that Validators does not have the node.
@@ -308,7 +310,9 @@ func (r *Report) addNotices(o *Observation) {
 	if o.IsOutsideSet {
 		r.Notices = append(r.Notices, "This node has a validator key, but is not in the current validator set.")
 	}
-	if names, _ := o.listValidators(lacksHistory); names != "" {
+	if names, power := o.listValidators(lacksHistory); names != "" && power*recoveringPowerDivisor < r.TotalPower {
+		r.Notices = append(r.Notices, "Replace no other disk of their firms while these validators are backfilling their history: "+names+".")
+	} else if names != "" {
 		r.Notices = append(r.Notices, "Replace no other disk while these validators are backfilling their history: "+names+".")
 	}
 }
@@ -330,7 +334,7 @@ func (r *Report) addAlarms(o *Observation) {
 			"Run zuvaro evidence list through another node."},
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
 		{o.IsArchiveUnchecked, "This node's archive has not answered, so it may lack the pruned heights. Its log has the cause. Replace no other disk."},
-		{isBackfilling && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk until it has finished."},
+		{isBackfilling && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk of this firm until it has finished."},
 		{o.State.LacksHistory && o.IsBackfillStalled, "This node lacks heights that no peer supplies: " + o.MissingHeights +
 			". Bring back a node or an archive that has them, and replace no other disk."},
 		{!o.State.LacksHistory && 3*backfillingPower >= r.TotalPower, "A third of the power or more lacks heights. Do not replace this node's disk."},
@@ -341,7 +345,8 @@ func (r *Report) addAlarms(o *Observation) {
 			strings.Join(o.FirmsWithoutReferenceFiles, ", ") + ", because " + referencefile.ErrOriginUndeclared.Error() + ". Then restart."},
 		{len(o.FirmsWithoutReferenceFiles) > 0 && !o.IsOriginAmbiguous, "This node lacks usable .references or .lookalikes files of " + strings.Join(o.FirmsWithoutReferenceFiles, ", ") +
 			", so it attests no row of theirs. Put the files beside the genesis file, and restart."},
-		{o.ArchiveStall != nil, fmt.Sprintf("Start the archive's writer, or set archive.writer to another node of the firm: %v.", o.ArchiveStall)},
+		{o.IsArchiveStalled, "The archive does not grow, so no later block is pruned. The log names its writer and the cause. " +
+			"If that node is gone, set archive.writer to another node of the firm."},
 		{o.HasForeignArchive, "The archive has blocks of another branch, so this node neither prunes nor replaces them. Move the archive aside, or the objects that its log names."},
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},

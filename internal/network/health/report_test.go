@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
@@ -24,6 +25,7 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"all have restarted":             {Observation{State: restarted, IsStalled: true}, []State{restarted, restarted, wiped}, "by itself", "runbooks"},
 		"on another branch":              {Observation{State: voting, IsStalled: true, HasSeenForeignContext: true}, []State{ahead, ahead}, "does not catch up", "by itself"},
 		"no reference file":              {Observation{State: voting, FirmsWithoutReferenceFiles: []string{"f1"}}, []State{voting, voting, voting}, "files of f1, so", "heights"},
+		"stalled archive":                {Observation{State: voting, IsArchiveStalled: true}, []State{voting, voting, voting}, "alarms [The archive does not grow", "lacks"},
 		"closed index":                   {Observation{State: voting, IsIndexClosed: true}, []State{voting, voting, voting}, "alarms [The index cannot be opened", "lacks"},
 		"archive of another branch":      {Observation{State: voting, HasForeignArchive: true}, []State{voting, voting, voting}, "alarms [The archive has blocks of another branch", "lacks"},
 		"snapshot without a proof":       {Observation{State: voting, IsStalled: true, LacksHistoryProof: true}, []State{ahead, ahead}, "It fetches every block", "by itself"},
@@ -53,6 +55,17 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		text := fmt.Sprintf("%s %v notices %v alarms %v", report.Explanation, report.MissingFirms, report.Notices, report.Alarms)
 		if !strings.Contains(text, test.expectedText) || strings.Contains(text, test.unexpectedText) {
 			t.Errorf("%s: the report is %q, expected %q and not %q", name, text, test.expectedText, test.unexpectedText)
+		}
+	}
+}
+
+func TestOtherFirmsMayReplaceDisksWhileLittlePowerRecovers(t *testing.T) {
+	observation := Observation{Validators: newValidators(t), Answers: map[transport.PeerID]Answer{{1}: {State: State{LacksHistory: true}}}}
+	power := observation.Validators.GetValidator(1).Power
+	for totalPower, isLimitedToFirms := range map[types.Power]bool{recoveringPowerDivisor * power: false, recoveringPowerDivisor*power + 1: true} {
+		report := Report{TotalPower: totalPower}
+		if report.addNotices(&observation); strings.Contains(report.Notices[0], "of their firms") != isLimitedToFirms {
+			t.Errorf("with a power of %d of %d the notice is %q", power, totalPower, report.Notices[0])
 		}
 	}
 }

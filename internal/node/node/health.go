@@ -203,9 +203,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.IsIndexIncomplete = n.checkAllIndexes() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
-	if n.archiver != nil {
-		observation.ArchiveStall = n.archiver.GetStall()
-	}
+	observation.IsArchiveStalled = n.archiver != nil && n.archiver.GetStall() != nil
 	observation.IsArchiveUnchecked = len(n.listUncheckedHeights()) > 0
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()

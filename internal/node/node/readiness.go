@@ -20,7 +20,7 @@ func (n *node) listReadinessChecks() []readinessCheck {
 
 // checkVoting passes for a follower that is current.
 func (n *node) checkVoting() error {
-	if err := n.checkSettling(); err != nil || n.home.ValidatorKey == nil || n.replica.GetStatus().IsVoting {
+	if err := n.checkReadiness(); err != nil || n.home.ValidatorKey == nil || n.replica.GetStatus().IsVoting {
 		return err
 	}
 	return errors.New("not voting: the current validator set lacks this node's key, or the node has no signer record yet")
