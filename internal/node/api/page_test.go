@@ -7,7 +7,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -121,4 +126,46 @@ func describeFeedBlock(block *zuvarov1.FeedBlock, firmNames []string) (texts []s
 		}
 	}
 	return texts
+}
+
+// partialArchive serves the heights that it has.
+type partialArchive struct {
+	historygen.SilentArchive
+	heights map[types.Height]*store.Committed
+}
+
+func (a partialArchive) ReadCommitted(height types.Height) (*store.Committed, error) {
+	if a.heights[height] == nil {
+		return nil, store.ErrNotFound
+	}
+	return a.heights[height], nil
+}
+
+func TestStatementPageEndsBeforeARowThatTheArchiveLacks(t *testing.T) {
+	node := startTestNode(t, func(node *testNode, dependencies *Dependencies) {
+		dependencies.History = history.New(history.Config{Store: node.store.GetFullHistory(), RequestConfirm: node.requestConfirm})
+		dependencies.Statements = statements.Open(statements.Config{
+			FileSystem: crashfs.New(), Directory: "statements", Store: node.store, IndexesFirm: dependencies.Index.IndexesFirm, FindOwners: dependencies.State.FindOwners,
+		})
+		t.Cleanup(func() { node.check(dependencies.Statements.Close()) })
+	})
+	archive := partialArchive{func() {}, map[types.Height]*store.Committed{}}
+	for height := range types.Height(8) {
+		node.commitBatches(node.SignTransfers(0, height, newTransfer(0, 1, 1, fmt.Sprint("row-", height))))
+		archive.heights[height+1] = chaintest.Must(node.store.ReadCommitted(height + 1))
+	}
+	node.check(node.dependencies.Statements.WaitUntilCovered(t.Context(), 0, store.Range{First: 1, Last: 8}))
+	delete(archive.heights, 3)
+	node.store.SetArchive(archive)
+	node.check(node.store.Prune(5))
+	token := node.signFirmToken(0)
+	page := chaintest.Must(callMethod(node.query.GetStatement, new(zuvarov1.GetStatementRequest), token))
+	if len(page.Entries) != 2 || page.NextCursor.GetPosition().GetHeight() != 3 || page.Opening.Balance != "10.00" || page.Closing.Balance != "9.92" {
+		t.Fatalf("page = %v, expected two entries and a cursor at height 3", page)
+	}
+	_, err := callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{Cursor: page.NextCursor}, token)
+	expectErrorCode(t, err, codeHistoryUnavailable)
+	if balance := chaintest.Must(callMethod(node.query.GetBalance, &zuvarov1.GetBalanceRequest{Height: 3}, token)); balance.Account.Balance != "9.97" {
+		t.Errorf("balance at height 3 = %v, expected 9.97 without its block", balance)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,11 +20,13 @@ import (
 
 const (
 	// Each height of a statement costs a read of the log or the archive. A page has at most minPageHeights, or one for each
-	// outcomesPerPageHeight of its page_size. No limit depends on time, so that a client can compare the pages of several nodes.
+	// outcomesPerPageHeight of its page_size. Only a failed read ends it earlier, so that a client can compare the pages of several nodes.
 	minPageHeights        = 64
 	outcomesPerPageHeight = 10
 	// turnHeightCount heights of the log are read in one turn.
 	turnHeightCount = 8
+	// partialPageMargin ends the reads of a slow archive in time to return the rows that have arrived.
+	partialPageMargin = time.Second
 	// entryBytes is the memory of a row and of its entries' messages.
 	entryBytes = 512
 )
@@ -162,9 +165,9 @@ func (s *service) resolveStatementRange(ctx context.Context, request *zuvarov1.G
 	return heights, err
 }
 
-// findFirstHeightAt returns the lowest height up to lastHeight whose block time is at least time, or
+// findFirstHeightAt returns the lowest height up to lastHeight whose block time is at least boundTime, or
 // lastHeight+1. Block times rise strictly.
-func (s *service) findFirstHeightAt(ctx context.Context, time types.Time, lastHeight types.Height) (types.Height, error) {
+func (s *service) findFirstHeightAt(ctx context.Context, boundTime types.Time, lastHeight types.Height) (types.Height, error) {
 	var unavailable error
 	low, high := types.Height(1), lastHeight+1
 	for low < high {
@@ -179,7 +182,7 @@ func (s *service) findFirstHeightAt(ctx context.Context, time types.Time, lastHe
 			low, unavailable = middle+1, err
 		case err != nil:
 			return 0, err
-		case blockTime < time:
+		case blockTime < boundTime:
 			low, unavailable = middle+1, nil
 		default:
 			high = middle
@@ -236,11 +239,12 @@ func (s *service) addStatementEntries(ctx context.Context, response *zuvarov1.Ge
 	}
 	byteCount := 0
 	for index, position := range positions {
-		if byteCount >= maxPageBytes {
+		row, previousCount := &rows[index], len(response.Entries)
+		// What was read before an error is returned; the next call starts at the cause and reports it.
+		if byteCount >= maxPageBytes || (row.Err != nil && index > 0) {
 			next = position
 			break
 		}
-		row, previousCount := &rows[index], len(response.Entries)
 		if row.Err != nil {
 			return row.Err
 		}
@@ -264,6 +268,9 @@ func (s *service) readRows(ctx context.Context, positions []types.Position) ([]h
 	rows, prunedHeight := make([]history.Row, 0, len(positions)), s.History.GetPrunedHeight()
 	if count := sort.Search(len(positions), func(index int) bool { return positions[index].Height > prunedHeight }); count > 0 {
 		archivedRows, err := readArchived(ctx, func(ctx context.Context) (*[]history.Row, error) {
+			deadline, _ := ctx.Deadline()
+			ctx, cancel := context.WithDeadline(ctx, deadline.Add(-partialPageMargin))
+			defer cancel()
 			return new(s.History.ReadRows(ctx, positions[:count])), nil
 		})
 		if err != nil {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/statements"
@@ -36,6 +38,9 @@ func (n *node) openStatements() {
 			return availableBytes
 		},
 	})
+	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "zuvaro_statement_pending_heights", Help: "Heights whose statements wait to be built or rebuilt."},
+		func() float64 { return float64(n.statements.CountPendingHeights()) }))
 }
 
 // newReplayer returns nil unless the node serves statements.

@@ -109,6 +109,14 @@ func (x *Index) findUnindexedHeights() store.RangeSet {
 	return heights
 }
 
+// CountPendingHeights returns the number of stored heights that wait to be indexed or rebuilt.
+func (x *Index) CountPendingHeights() (count types.Height) {
+	for _, heights := range x.findUnindexedHeights() {
+		count += heights.Last - heights.First + 1
+	}
+	return count
+}
+
 // backfillHeights indexes the highest unindexed heights, at most as many as a buffer holds. A height that it cannot read
 // is retried after all others.
 func (x *Index) backfillHeights(ctx context.Context) (hasMore bool, err error) {

@@ -140,7 +140,7 @@ func TestAddedFirmIsBackfilledWhileTheOthersStayAvailable(t *testing.T) {
 	h.omittedFirms.Store(0b0100)
 	_ = h.compareAccounts(x, 1) // The live buffer lacks the firm too.
 	chaintest.Must(x.addNextCommit(t.Context()))
-	for len(x.findUnindexedHeights()) > 0 {
+	for x.CountPendingHeights() > 0 {
 		h.expectError(h.compareAccount(x, 1, all), ErrPending)
 		h.check(h.compareAccount(x, 0, all))
 		chaintest.Must(x.backfillHeights(t.Context()))
