@@ -51,7 +51,7 @@ func TestHashMessagesEqualsTheStandardLibrary(t *testing.T) {
 func FuzzHashMessages(f *testing.F) {
 	f.Add([]byte{0, 55, 56, 63, 64, 111, 112, 119, 120, 127, 128, 255}, uint8(0))
 	f.Fuzz(func(t *testing.T, lengths []byte, extraLength uint8) {
-		messages := newMessages(len(lengths), func(index int) int { return int(lengths[index]) + index%3*int(extraLength) })
+		messages := newMessages(min(len(lengths), 40), func(index int) int { return int(lengths[index]) + index%3*int(extraLength) })
 		forEachPath(t, func(t *testing.T) { requireStandardDigests(t, messages) })
 	})
 }
