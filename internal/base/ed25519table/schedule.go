@@ -54,8 +54,8 @@ func exchangeBits(word, mask uint64, distance uint) uint64 {
 // setLane makes lane sum to [response]B - [challenge]A, apart from a point of small order. Its bits of negatedLanes are 0.
 func (s *schedule) setLane(lane int, table *Table, response, challenge *[32]byte) {
 	keyDigits, baseDigits := recodeScalar(challenge), recodeScalar(response)
-	keyEntries := (*[keyCombCount << (keyToothCount - 1)]entry)(table.keyEntries)
-	baseEntries := (*[baseCombCount << (baseToothCount - 1)]entry)(table.baseEntries)
+	keyEntries := (*[keyEntryCount]entry)(table.keyEntries)
+	baseEntries := (*[baseEntryCount]entry)(table.baseEntries)
 	lane &= laneCount - 1
 	for plane := range planeCount {
 		steps, shift := s[(planeCount-1-plane)*stepsPerPlane:][:stepsPerPlane], 8*plane

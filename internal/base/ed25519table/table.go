@@ -19,6 +19,7 @@ const (
 	// A key's table takes 48 KiB, and the base point's 6 MiB.
 	keyToothCount, baseToothCount = 8, 16
 	keyCombCount, baseCombCount   = digitsPerPlane / keyToothCount, digitsPerPlane / baseToothCount
+	keyEntryCount, baseEntryCount = keyCombCount << (keyToothCount - 1), baseCombCount << (baseToothCount - 1)
 )
 
 // entry holds (y+x)/2, (y-x)/2 and d*x*y of a point, each little-endian and below 2^255.
@@ -37,23 +38,25 @@ var (
 	// curveD is -121665/121666.
 	curveD = new(field.Element).Negate(new(field.Element).Mult32(new(field.Element).Invert(new(field.Element).Mult32(one, 121666)), 121665))
 
-	getBaseEntries = sync.OnceValue(func() []entry { return buildEntries(edwards25519.NewGeneratorPoint(), baseToothCount) })
+	getBaseEntries = sync.OnceValue(func() []entry {
+		return buildEntries(edwards25519.NewGeneratorPoint(), baseToothCount, allocatePermanentEntries(baseEntryCount))
+	})
 )
 
-// NewTable returns nil if key is no point or has small order. It takes about 0.3 ms, and 30 ms more the first time.
+// NewTable returns nil if key is no point or has small order. It takes about 0.4 ms, and 60 ms more the first time.
 func NewTable(key [32]byte) *Table {
 	point, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil || new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
 		return nil
 	}
-	return &Table{key: key, keyEntries: buildEntries(point.Negate(point), keyToothCount), baseEntries: getBaseEntries()}
+	keyEntries := buildEntries(point.Negate(point), keyToothCount, make([]entry, keyEntryCount))
+	return &Table{key: key, keyEntries: keyEntries, baseEntries: getBaseEntries()}
 }
 
-// buildEntries returns the combs of point, which it overwrites. An entry adds the last tooth of its comb, and adds or
-// subtracts each other tooth as the bit of its index is 1 or 0.
-func buildEntries(point *edwards25519.Point, toothCount int) []entry {
+// buildEntries fills and returns entries with the combs of point, which it overwrites. An entry adds the last tooth of its comb,
+// and adds or subtracts each other tooth as the bit of its index is 1 or 0.
+func buildEntries(point *edwards25519.Point, toothCount int, entries []entry) []entry {
 	const chunkSize = 128
-	entries := make([]entry, digitsPerPlane/toothCount<<(toothCount-1))
 	multiples, doubledTeeth := make([]edwards25519.Point, 1<<(toothCount-1)), make([]edwards25519.Point, toothCount)
 	points, products := make([]projectivePoint, chunkSize), make([]field.Element, chunkSize)
 	for first := 0; first < len(entries); first += len(multiples) {
