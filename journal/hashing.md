@@ -115,3 +115,5 @@ public interface exposes.
 
 Every validator signs both roots, so none can skip a leaf or a node. A slice's bytes are hashed for the slice and for the batch
 ids, and a third time as shards if the slice is erasure-coded. Each pass costs about 30 ns a transfer.
+
+Leaves and nodes have since got [their own multi-buffer routines](multi-buffer-hashing.md), and Ed25519 [tables](key-tables.md).

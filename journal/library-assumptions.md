@@ -27,7 +27,7 @@ Three alternating runs of `go test ./crypto -run '^$' -bench BLS -benchtime 200x
 | Verify 200 signers | 1.97, 2.05, 1.85 ms | 1.92, 1.90, 1.76 ms |
 | Verify 1 signer | 1.54, 1.45, 1.43 ms | 1.45, 1.50, 1.46 ms |
 
-No processor without ADX was available. [An emulator](plain-build-needs-adx.md) shows the exit of the plain build.
+No processor without ADX was available. [An emulator](bugs/plain-build-needs-adx.md) shows the exit of the plain build. The product has since [left blst](bls-library.md).
 
 ## Assumptions that hold
 

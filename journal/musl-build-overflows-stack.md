@@ -11,3 +11,5 @@
 **Cost.** One more point addition for each 256 signers, which was not timed.
 
 **Test.** `TestBLSAggregationFitsAThreadStackOf128KiB` lowers the stack limit, so it needs no musl.
+
+The product has since [left blst](bls-library.md), and that test with it.

@@ -29,6 +29,8 @@ Microseconds on one Xeon core, lowest and highest of three runs of `go test ./cr
 Every test of package `crypto` runs with both libraries, and `TestLibrariesAcceptAndReturnTheSameBytes` compares them on valid and malformed
 encodings. It found that the first key derivation lacked the zero byte after the seed. gnark-crypto stays at 0.21.0, because later versions raise the required Go version.
 
+Validators have since [moved to gnark-crypto too](bls-library.md).
+
 ## Options for Merkle nodes
 
 gohashtree is Go assembly, and took the same 64.5 ns a node as the bindings in three runs each. It is used on x86-64. Its arm64 routine stores at

@@ -68,3 +68,5 @@ Decoding the signatures took 25%, most of it the square root of `R`; their sum 1
 | Each validator skips a third of the signatures | A forged transfer would then need only a third of the power to commit, instead of two thirds |
 | Weights of 64 bits | About 5%, for a weaker bound than the usual one |
 | Field arithmetic with AVX-512 IFMA | No maintained library has it with these acceptance rules |
+
+Registered keys have since got [tables](key-tables.md). The sum above still serves all other keys.
