@@ -16,10 +16,11 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -75,24 +76,39 @@ func measureOpen(b *testing.B, dataDirectory string) *store.Store {
 	return blockStore
 }
 
-// measureLookups times what a receipt needs: the block, its results tree and one proof, with no cache.
-func measureLookups(b *testing.B, name string, drawHeight func() types.Height, read func(types.Height) (*store.Committed, error)) {
-	latencies := make([]time.Duration, lookupCount)
-	for index := range latencies {
-		height, start := drawHeight(), time.Now()
-		committed := chaintest.Must(read(height))
-		results := chaintest.Must(ledger.DecodeResults(committed.Block, committed.Results))
-		if committed.GetHeight() != height || results.GetRoot() != committed.NextContext.ResultsRoot || committed.Confirm == nil {
-			b.Fatalf("height %d has the wrong content", height)
+// measureLookups times what a receipt needs, without a cached block: the whole block, or else its part, and one proof.
+func measureLookups(b *testing.B, name string, drawPosition func() types.Position, source history.Store) {
+	for _, extent := range []string{"whole", "part"} {
+		latencies := make([]time.Duration, lookupCount)
+		for index := range latencies {
+			position := drawPosition()
+			blocks, start := history.New(history.Config{Store: source, Height: position.Height}), time.Now()
+			var block *history.Block
+			var err error
+			if extent == "whole" {
+				block, err = blocks.GetBlock(b.Context(), position.Height)
+			} else {
+				block, err = blocks.GetBlockPart(b.Context(), position.Height, position.Index)
+			}
+			if requireNoError(b, err); block.Results.GetOutcomeCount() > 0 {
+				block.Results.ProveRange(int(position.Index), 1)
+			}
+			latencies[index] = time.Since(start)
 		}
-		if count := results.GetOutcomeCount(); count > 0 {
-			results.ProveRange(rand.IntN(count), 1)
-		}
-		latencies[index] = time.Since(start)
+		slices.Sort(latencies)
+		b.ReportMetric(latencies[lookupCount/2].Seconds()*1000, name+"-"+extent+"-p50-ms")
+		b.ReportMetric(latencies[lookupCount*99/100].Seconds()*1000, name+"-"+extent+"-p99-ms")
 	}
-	slices.Sort(latencies)
-	b.ReportMetric(latencies[lookupCount/2].Seconds()*1000, name+"-p50-ms")
-	b.ReportMetric(latencies[lookupCount*99/100].Seconds()*1000, name+"-p99-ms")
+}
+
+// uncachedArchive is a history.Store that reads each block from the archive again.
+type uncachedArchive struct{ archivedHistory }
+
+func (uncachedArchive) GetPrunedHeight() types.Height { return types.MaxExactInteger }
+
+func (a uncachedArchive) ReadEncodedBlock(height types.Height) (*store.EncodedBlock, error) {
+	a.cache.removeFrames()
+	return a.Reader.ReadEncodedBlock(height)
 }
 
 // BenchmarkFullBlocks uses blocks of 15,000 transfers, 50 a signature, a million accounts and real BLS.
@@ -104,7 +120,11 @@ func BenchmarkFullBlocks(b *testing.B) {
 	transferCount := float64(lastHeight * batchCount * rowCount)
 	blockStore := chaintest.Must(store.Open(vfs.OS{}, dataDirectory, store.Options{}))
 	for height := types.Height(1); height <= lastHeight; height++ {
-		requireNoError(b, errors.Join(generator.CommitBatches(generator.GenerateBatches(batchCount, rowCount)...).AppendTo(blockStore), blockStore.Sync()))
+		var bundles []*types.Bundle
+		for _, batch := range generator.GenerateBatches(batchCount, rowCount) {
+			bundles = append(bundles, chaintest.Must(types.NewBundle(generator.ChainID, chaintest.GetNodeKey(modelscheme.Key(batch.Signers[0].Firm)), []*types.Batch{batch})))
+		}
+		requireNoError(b, errors.Join(generator.CommitBundles(bundles...).AppendTo(blockStore), blockStore.Sync()))
 		if height == lastHeight-100 {
 			requireNoError(b, blockStore.SaveSnapshot(height, generator.State.CaptureSnapshot()))
 		}
@@ -124,9 +144,11 @@ func BenchmarkFullBlocks(b *testing.B) {
 	for name, path := range map[string]string{"log": "data/log", "archive": "archive/segments"} {
 		b.ReportMetric(float64(sumFileSizes(b, filepath.Join(directory, path))-generator.ReferenceBytes)/transferCount, name+"-B/transfer-beyond-reference")
 	}
-	drawHeight := func() types.Height { return 1 + rand.N(lastHeight) }
-	measureLookups(b, "log", drawHeight, blockStore.ReadCommitted)
-	measureLookups(b, "archive", drawHeight, NewReader(b.Context(), source.Bucket, generator.ChainID, generator.LightClient).ReadCommitted)
+	drawPosition := func() types.Position {
+		return types.Position{Height: 1 + rand.N(lastHeight), Index: rand.Uint32N(batchCount * rowCount)}
+	}
+	measureLookups(b, "log", drawPosition, blockStore)
+	measureLookups(b, "archive", drawPosition, uncachedArchive{archivedHistory{NewReader(b.Context(), source.Bucket, generator.ChainID, generator.LightClient)}})
 	start = time.Now()
 	report := chaintest.Must(Verify(b.Context(), source, VerifyOptions{}))
 	b.ReportMetric(float64(report.TransferCount)/time.Since(start).Seconds(), "verified-transfers/s")
@@ -170,9 +192,9 @@ func BenchmarkEmptyBlocks(b *testing.B) {
 		blockStore.SaveSnapshot(manifest.LastHeight, generator.State.CaptureSnapshot()), blockStore.Close()))
 	blockStore = measureOpen(b, dataDirectory)
 	b.ReportMetric(float64(logBytes+sumFileSizes(b, filepath.Join(dataDirectory, "log")))/float64(manifest.LastHeight), "log-B/height")
-	drawHeight := func() types.Height {
-		return keptHeights[rand.IntN(len(keptHeights))] - 1 + signingInterval*(1+rand.N(types.Height(manifest.SegmentHeights/signingInterval)))
+	drawPosition := func() types.Position {
+		return types.Position{Height: keptHeights[rand.IntN(len(keptHeights))] - 1 + signingInterval*(1+rand.N(types.Height(manifest.SegmentHeights/signingInterval)))}
 	}
-	measureLookups(b, "log", drawHeight, blockStore.ReadCommitted)
-	measureLookups(b, "archive", drawHeight, NewReader(b.Context(), bucket, generator.ChainID, generator.LightClient).ReadCommitted)
+	measureLookups(b, "log", drawPosition, blockStore)
+	measureLookups(b, "archive", drawPosition, uncachedArchive{archivedHistory{NewReader(b.Context(), bucket, generator.ChainID, generator.LightClient)}})
 }
