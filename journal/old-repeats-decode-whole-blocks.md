@@ -18,7 +18,7 @@ A fix must also store the inner nodes of the results tree, in the log and the ar
 
 **Test.** `TestBacklogOfRepeatsSharesTheReadsOfABlock`.
 
-**Still open: `old-receipt-decodes-whole-block`.** `TestReceiptOfAnOldRowDecodesOnlyAPartOfItsBlock` counts the bytes that one receipt decodes.
+**`old-receipt-decodes-whole-block` stayed open until [protocol 4](old-receipts.md).** `TestReceiptOfAnOldRowDecodesOnlyAPartOfItsBlock` counts the bytes that one receipt decodes.
 
 **Failed attempt without a change of formats.** A prototype kept the results tree and statuses of each block that it had loaded, about 9 bytes a row, in a second cache.
 `GetReceipts` then read the block's bytes, and decoded only the batches around the requested row. Its proofs of 200 rows were identical. One caller asked for random rows of

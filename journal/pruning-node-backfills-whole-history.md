@@ -1,11 +1,11 @@
-# A new or wiped pruning node stores the whole history first (open)
+# A new or wiped pruning node stores the whole history first
 
-The known issue `new-archive-delays-pruning`. One fix was built and then undone.
+The former known issue `new-archive-delays-pruning`. One fix was built and then undone; [firm-archive.md](firm-archive.md#what-a-wiped-node-checks) has the one that stayed.
 
 - **Found by** a model, from reading; reproduced on real processes.
 - **Symptom.** A log that had taken up to 4 MB took 31 MB after a wipe.
 - **Cause.** Backfill runs downwards, and archiving and pruning upwards from height 1.
-- **Test.** `TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp` is expected to fail.
+- **Test.** `TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp`.
 
 ## The undone attempt: direct archiving
 

@@ -14,7 +14,7 @@ A model read its journal, its closing note, and its changes to existing Go and T
 | A group settled after its deadline | [Fixed](group-settles-after-deadline.md) |
 | An expired group had no outcome | [Fixed](expired-group-has-no-receipt.md) |
 | Small rows evaded the approval threshold | [Fixed](split-payment-evades-threshold.md) |
-| Hedged receipt requests saturated every node | [Fixed](old-repeats-decode-whole-blocks.md); `old-receipt-decodes-whole-block` is open |
+| Hedged receipt requests saturated every node | [Fixed](old-repeats-decode-whole-blocks.md); so is [the decoding of a whole block](old-receipts.md) |
 | Batches that the builder dropped hid later ones | [Fixed](dropped-batches-end-a-cut.md) |
 | One firm's backlog held up, or throttled, a relay's other firms | [Fixed](backlog-starves-firms-of-one-relay.md) |
 | A keep-alive had only 1 s | [Fixed](late-keep-alive-closes-link.md) |

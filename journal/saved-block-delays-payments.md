@@ -8,10 +8,10 @@
   A damaged block file, which was deleted silently, now gives a warning.
 - **Cost.** An answer that misses the wait shows its fork only after the client may have signed, or not in this run if that ends first. This takes a slow node or archive, and either
   a `Timeout` below 10 s or a higher saved block of the node's own branch, which an earlier or concurrent run has then used already.
-- **Still open** as `silent-archive-delays-first-run`. The client cannot tell a silent archive from a slow one. With the short wait for the highest block too,
+- **The first run** still waited, as `silent-archive-delays-first-run`. The client cannot tell a silent archive from a slow one. With the short wait for the highest block too,
   `TestSlowArchiveShowsAForkBeforeTheFirstBlock` fails: the client accepts another branch, where it would pay a row again.
 - **Failed attempt.** An immediate error during a known outage, tried with the tests' fake node. The wait fell to 0 s. But on another branch, with an archive that had
   recovered and answered in 2 s, the client accepted the block, where it now stops at the fork. The call that first shows the node an outage would also still wait.
-- **Not tried.** A node keeps the hash of the context after each pruned height. A new API field could give that to the client, which would wait for the archive only if it
-  differs. That covers only a confirmed saved block, because a commit does not include that context.
+- **Second fix.** A node keeps each pruned height's block hash and next context hash on its own disk. After 100 ms without the commit, the client asks for both through `GetHistoryProofs`, and stops
+  waiting if they equal the saved ones. The block hash alone would not do for a confirmed block, whose results only the next context shows. If they differ, the client waits for the commit as before.
 - **Tests.** `client/saved_blocks_wait_test.go`, in virtual time.

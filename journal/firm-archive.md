@@ -1,0 +1,66 @@
+# One archive for each firm
+
+**Problem.** In 0.4.0 only a node that wrote its own archive could prune. At 15,000 transfers a second an archive grows by about 19 TB a year, so 200 pruning validators
+needed 200 of them, each with a scrub that downloaded up to 265 TB a year. Archiving was off by default, and a projection from 15 million transfers filled a third of the power's
+3.84 TB disks on day 23. A wiped node stored the whole log before it pruned. [archive.md](archive.md) has the design that this extends.
+
+## Who writes
+
+| Option | Outcome |
+|---|---|
+| The config names one writer; the others read | **Chosen.** Readers need no key that can write, and nothing has to be elected |
+| A lease object, with failover | Not built. It needs clocks and a compare-and-swap, and a missing writer costs only disk space, at 80 GB a day |
+| Every node writes | Not built. Nodes hold different certificates for the same blocks, so each would find the others' bytes different |
+
+A reader authenticates the segment and compares its contexts with its own log. It ignores which quorum signed, and accepts the next height's commit in place of a confirm certificate.
+
+**A name is not a lock.** A copied config gives two writers. The old code checked the manifest and then wrote, so a late writer replaced a segment that another node had verified and pruned.
+Two tests run the other writer between that check and the write, at each write. Without the fix one reset the manifest to height 0 under a pruned node, and one left a corrupt only copy.
+The rule is now: create an object only if it is absent, and replace one only after reading it as invalid, with entries that were authenticated first.
+
+- The S3 client's streaming upload drops `If-None-Match` from the request that completes it (`completeUploadOpts` in minio-go 7.4.1), so the upload is our own. SeaweedFS honours the header for single and multipart uploads. Amazon S3 was not tried.
+- A directory has a lock file. Locking the temporary file itself was rejected by reasoning: on SMB a lock blocks the other descriptors.
+- The manifest is still replaced without a compare-and-swap. A late writer can lower `last_height`; no object is lost, and the next load lists the segments again.
+
+**Missed at first.** A reader whose writer was retired made no failing request, so it stopped pruning without a word. A model tester found that on 16 validators. A stall now counts as a failure.
+
+## What a wiped node checks
+
+It must not read the history, and must not skip on the manifest's word.
+
+| Option | Read for a year | Outcome |
+|---|---|---|
+| Verify every segment | 19 TB | The problem itself |
+| The listing and the last segment | 3 MB | Rejected: an empty, truncated or foreign object passes |
+| The frame table of each segment | 1.3 GB | Finds truncation, but not another branch |
+| **The table, and a frame of all headers** | 1.3 GB and about 7 GB | **Chosen** |
+
+The headers chain by their parent hashes, so one certificate and one lookup in the node's tree of block hashes cover a segment. Damage inside a body is not found this way. The node deletes
+nothing by skipping, and a segment of which it holds any block is still verified in full.
+
+**Wrong guess:** that skipping ended the reads of old blocks. The evidence service scans every height that it has not covered, and read each archived frame to see one header. That hidden pass over
+the whole archive decided for the headers. It now reads only them, and the blocks that have evidence.
+
+[An earlier attempt](pruning-node-backfills-whole-history.md) stopped backfill during an archive outage. Here the archiver only raises the store's pruned height. Backfill waits above the expected height while
+that rises, and otherwise fetches everything.
+
+## The scrub
+
+Only the writer scrubs. The old pass read the whole archive at 8 MiB/s, so from the age of a few days it never paused. A pass now ends after 16 GiB: at most 23 TB a year, whatever the size.
+The cost is coverage: a full cycle takes about as long as the archive is old. Each pass still lists all segments, so a lost object shows within six hours. Because the cycle is long, a reader that meets damage
+requests that height from the writer, whose failed read starts the repair.
+
+## Defaults
+
+Pruning is on with an S3 endpoint that is not loopback. A directory may be a network mount, but `statfs` can hang on one, and shows the local disk before the mount; so a directory needs `retain_heights`.
+A 0.4.0 config has `retain_heights = 0` written out, and keeps everything. `validator init` refuses an address beyond loopback without `--archive` or `--archive none`.
+
+## Repairing a whole archive
+
+The writer could already refill an empty archive from peers, one block at a time. It now fetches eight at once, but that traffic crosses the validators' links. `archive repair` reads other firms' archives directly.
+It works height by height, not object by object, so sources can have other segment lengths and different damage. Segments are written in order, because each must follow the previous one before it becomes visible.
+Parallel segments that wait for their predecessor would deadlock on the directory's single write slot. The genesis and the manifest come last, so a running writer keeps waiting.
+
+## Reference shards
+
+The writer stores each sealed MiB of the logs that it indexes. A year of the largest firm is a million objects, so nothing lists them: a start finds the count by a binary search, and the scrub compares random runs with the node's own log.
