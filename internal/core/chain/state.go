@@ -249,7 +249,8 @@ func (s *State) IsRowInWindow(batch *types.Batch, row int) bool {
 func (s *State) CheckBatch(batch *types.Batch) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.checkBatch(batch)
+	position, _ := s.ledger.FindBatch(batch.ID)
+	return s.checkBatch(batch, position)
 }
 
 // CheckBundle reports why the next block should not include bundle: the error of CheckBatch for one of its batches, or that of
@@ -257,9 +258,9 @@ func (s *State) CheckBatch(batch *types.Batch) error {
 func (s *State) CheckBundle(bundle *types.Bundle) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	committedCount := 0
-	for _, batch := range bundle.Batches {
-		err := s.checkBatch(batch)
+	committedCount, positions := 0, s.ledger.FindBatches(bundle.Batches)
+	for index, batch := range bundle.Batches {
+		err := s.checkBatch(batch, positions[index])
 		if errors.Is(err, ErrBatchCommitted) {
 			if committedCount++; committedCount < len(bundle.Batches) && s.checkValidity(batch) == nil {
 				continue
@@ -286,8 +287,9 @@ func (s *State) CheckSigners(bundle *types.Bundle) error {
 	return nil
 }
 
-func (s *State) checkBatch(batch *types.Batch) error {
-	if position, isCommitted := s.ledger.FindBatch(batch.ID); isCommitted {
+// checkBatch takes the position at which batch is committed, or zero.
+func (s *State) checkBatch(batch *types.Batch, position types.Position) error {
+	if position.Height != 0 {
 		return fmt.Errorf("%w at height %d", ErrBatchCommitted, position.Height)
 	}
 	err := s.checkValidity(batch)

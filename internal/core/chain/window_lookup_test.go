@@ -2,9 +2,12 @@ package chain_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -32,4 +35,18 @@ func TestFindReferencesAnswersEachOfManyMixedQueries(t *testing.T) {
 			t.Fatalf("query %+v gives %v, expected %v", queries[index], position, expected[index])
 		}
 	}
+}
+
+func TestBundleIsCommittedOnlyIfEachOfItsManyBatchesIs(t *testing.T) {
+	const batchCount = 150
+	c := newConsortium(t)
+	var batches []*types.Batch
+	for number := range batchCount {
+		batches = append(batches, c.signPayments(types.TransferBatch, 1, fmt.Sprint("b", number)))
+	}
+	bundle := chaintest.NewBundle(c.state.GetView(), batches...)
+	chaintest.CommitBatches(c.state, slices.Concat(batches[:100], batches[101:])...)
+	requireNoError(t, c.state.CheckBundle(bundle))
+	chaintest.CommitBatches(c.state, batches[100])
+	requireError(t, c.state.CheckBundle(bundle), chain.ErrBatchCommitted)
 }

@@ -68,6 +68,11 @@ func (w *referenceWindow) getUsedSlotCount() int {
 func (w *referenceWindow) findKey(key *windowKey) (types.Position, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	return w.findLockedKey(key)
+}
+
+// findLockedKey is findKey for a caller that has locked the table.
+func (w *referenceWindow) findLockedKey(key *windowKey) (types.Position, bool) {
 	for sequence := range w.table.findSequences(key, w.sequences[0]) {
 		if stored, position := w.getEntry(sequence); stored != nil && *stored == *key {
 			return position, true

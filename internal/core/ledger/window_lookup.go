@@ -20,6 +20,27 @@ type lookupBuffers struct {
 
 var idleLookupBuffers = sync.Pool{New: func() any { return new(lookupBuffers) }}
 
+// FindBatches is FindBatch for each of batches, and faster. A position has height 0 if there is none.
+func (l *Ledger) FindBatches(batches []*types.Batch) []types.Position {
+	positions, w := make([]types.Position, len(batches)), &l.window
+	var tableHashes [lookupRunLength]uint64
+	for first := 0; first < len(batches); first += lookupRunLength {
+		run := batches[first:min(first+lookupRunLength, len(batches))]
+		for offset, batch := range run {
+			tableHashes[offset] = getHashKey(&batch.ID).getTableHash()
+		}
+		w.mutex.Lock()
+		if len(run) > 1 {
+			w.table.prefetchBuckets(tableHashes[:len(run)], w.sequences[0])
+		}
+		for offset, batch := range run {
+			positions[first+offset], _ = w.findLockedKey(new(getBatchKey(&batch.ID)))
+		}
+		w.mutex.Unlock()
+	}
+	return positions
+}
+
 // FindReferences sets each of positions, which are zero, to that of the outcome that answers its query, if it is in the window.
 func (l *Ledger) FindReferences(positions []types.Position, firm types.FirmID, queries []types.ReferenceQuery) {
 	for len(queries) > 0 {

@@ -32,9 +32,9 @@ func (w *referenceWindow) hasProtocol1Keys() bool {
 // earlier than that of the next block, or 0. Up to that height, FindReferences and execution miss lookalikes.
 func (l *Ledger) GetLastOutdatedHeight() types.Height {
 	heights, protocol := l.window.heights, min(max(l.directory.Protocol, types.Protocol2), types.Protocol3)
-	count := sort.Search(len(heights), func(index int) bool { return heights[index].getProtocol() >= protocol })
-	if count == 0 {
+	if len(heights) == 0 || heights[0].getProtocol() >= protocol {
 		return 0
 	}
+	count := sort.Search(len(heights), func(index int) bool { return heights[index].getProtocol() >= protocol })
 	return heights[count-1].height
 }
