@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,7 +48,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 		return
 	}
 	hashes, header := entry.manifest.SliceHashes, &entry.manifest.Header
-	if err := work.checkSliceSizes(hashes); err != nil {
+	if err := cmp.Or(work.checkSliceSizes(hashes), work.checkPreparedWork(slices.Values(hashes))); err != nil {
 		a.reportCheck(work, entry, err)
 		a.releaseParts(work, entry)
 		return

@@ -1,6 +1,8 @@
 package assembly
 
 import (
+	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -19,6 +21,8 @@ type part struct {
 	prepared             *chain.PreparedSlice
 	err                  error
 	isQueued, isPrepared bool
+	// work is that of slice, once isPrepared is set.
+	work types.Work
 	// isVerified marks this node's own slice, whose signatures its mempool has verified.
 	isVerified bool
 }
@@ -35,7 +39,7 @@ func (w *heightWork) dropUnusedParts() {
 	isUsed := map[types.Hash]bool{}
 	for _, entry := range w.loads {
 		for _, hash := range getPartHashes(entry.manifest) {
-			isUsed[hash] = true
+			isUsed[hash] = isUsed[hash] || entry.check == nil || entry.check.Err == nil
 		}
 	}
 	w.dropParts(func(hash types.Hash) bool { return !isUsed[hash] })
@@ -44,6 +48,29 @@ func (w *heightWork) dropUnusedParts() {
 func (w *heightWork) dropParts(isDropped func(types.Hash) bool) {
 	maps.DeleteFunc(w.parts, func(hash types.Hash, _ *part) bool { return isDropped(hash) })
 	w.queue = slices.DeleteFunc(w.queue, func(entry *part) bool { return isDropped(entry.hash) })
+}
+
+// checkPreparedWork refuses the slices with hashes once the prepared ones exceed the work of a block. Execution cannot, because
+// it waits for a withheld slice, and a prepared slice can take 15 times its bytes.
+func (w *heightWork) checkPreparedWork(hashes iter.Seq[types.Hash]) error {
+	var work types.Work
+	for hash := range hashes {
+		if held := w.parts[hash]; held != nil {
+			work += held.work
+		}
+	}
+	if limit := w.view.Parameters.MaxBlockWork; w.view.Protocol >= types.Protocol4 && work > limit {
+		return fmt.Errorf("%w: its slices have at least the work %d, and %s is %d", chain.ErrInvalidBlock, work, types.MaxBlockWorkName, limit)
+	}
+	return nil
+}
+
+// dropOversizedStream ignores the rest of the round's stream if no valid block can have it.
+func (w *heightWork) dropOversizedStream() {
+	if w.checkPreparedWork(maps.Values(w.stream.hashes)) != nil {
+		w.stream, w.isStreamIgnored = newStream(), true
+		w.dropUnusedParts()
+	}
 }
 
 // run is an execution with the slices that it has consumed.

@@ -41,8 +41,11 @@ func (a *Assembler) startJobs(work *heightWork) {
 		}, func() {
 			a.jobCount--
 			for _, entry := range entries {
-				entry.isPrepared = true
+				if entry.isPrepared = true; entry.slice != nil {
+					entry.work = entry.slice.GetWork()
+				}
 			}
+			work.dropOversizedStream()
 			a.advanceWork()
 			// A later task follows the execution in simulated time too.
 			a.config.Loop.Post(func() { a.setChecking(a.jobCount > 0) })
