@@ -161,6 +161,14 @@ func (n *node) registerStorageMetrics() {
 		func() float64 { return float64(n.countMissingReferenceBytes()) })
 	addGauge("zuvaro_index_first_height", "First height that the index covers.", func() types.Height { return n.index.GetIndexedRange().First })
 	addGauge("zuvaro_index_last_height", "Last height that the index covers.", func() types.Height { return n.index.GetIndexedRange().Last })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_index_damage_total", Help: "Times that a file of the index was found damaged."},
+		func() float64 { return float64(n.index.GetDamageCount()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_index_missing_bytes", Help: "Bytes of reference logs that the node is fetching."}, func() (byteCount float64) {
+		for _, gap := range n.index.ListGaps() {
+			byteCount += float64(gap.End - gap.Start)
+		}
+		return byteCount
+	})
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_store_damage_total", Help: "Times that stored data was found damaged."},
 		func() float64 { return float64(blockStore.GetDamageCount()) })
 	if n.archiver != nil {

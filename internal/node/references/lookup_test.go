@@ -85,6 +85,7 @@ func (n *scriptedNetwork) Send(peer transport.PeerID, _ transport.Channel, paylo
 func TestOnlyTheOwnFirmOrOthersWithOverAThirdOfThePowerDecide(t *testing.T) {
 	slowlyUsed, beyondHeight := answersUsed, script{kind: answerKind, use: Use{Position: types.Position{Height: 11}}}
 	slowlyUsed.delay = ownFirmTimeout / 2
+	unconfirmed := script{kind: answerKind, use: Use{Position: testUse.Position, IsUnconfirmed: true}}
 	onPredecessor := script{kind: answerKind, use: Use{IsOnPredecessor: true}}
 	for name, testCase := range map[string]struct {
 		scripts map[types.FirmID]script
@@ -96,6 +97,8 @@ func TestOnlyTheOwnFirmOrOthersWithOverAThirdOfThePowerDecide(t *testing.T) {
 		"silent own firm":                 {map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused}, &Use{}},
 		"own firm rebuilds its index":     {map[types.FirmID]script{0: declines, 1: answersUsed, 2: answersUsed, 3: answersUsed}, &testUse},
 		"two fast firms hide a use":       {map[types.FirmID]script{1: answersUnused, 2: answersUnused, 3: answersUsed, 4: answersUsed, 5: answersUsed}, &testUse},
+		"own firm cannot read the block":  {map[types.FirmID]script{0: unconfirmed}, &unconfirmed.use},
+		"one of three cannot read it":     {map[types.FirmID]script{1: unconfirmed, 2: answersUsed, 3: answersUsed}, &testUse},
 		"two firms invent a use":          {map[types.FirmID]script{1: onPredecessor, 2: onPredecessor, 3: answersUnused, 4: answersUnused, 5: answersUnused}, &Use{}},
 		"two firms are silent":            {map[types.FirmID]script{1: isSilent, 2: isSilent, 3: onPredecessor, 4: onPredecessor, 5: onPredecessor}, &onPredecessor.use},
 		"four nodes of two other firms":   {map[types.FirmID]script{1: answersUnused, 2: answersUnused}, nil},

@@ -84,12 +84,18 @@ func (t *table) getFilter() keyFilter {
 	return nil
 }
 
+// usesFilters is false while the tables of an import are still being built or merged.
+func (l *firmLog) usesFilters() bool {
+	state := l.getState()
+	return state.isComplete() && len(state.tables) <= 2*maxTableCount
+}
+
 // newFilteringSource leaves half of the memory for filters to the other tables.
 func (d *directory) newFilteringSource(t *table, source pairSource) *filteringSource {
 	return &filteringSource{source: source, filter: newKeyFilter(t.pairCount, d.maxFilterBytes/2)}
 }
 
-// loadFilter builds the filter of a table from before Open. After an error the table has none.
+// loadFilter builds the filter of a table that was imported, or is from before Open. After an error the table has none.
 func (d *directory) loadFilter(ctx context.Context, t *table) error {
 	t.filter.Store(new(keyFilter))
 	file, err := d.openTable(t)
@@ -117,7 +123,7 @@ func (t *Tables) updateFilters(ctx context.Context) (isChanged bool) {
 			if totalBytes += 8 * int64(len(filtered.getFilter())); largest == nil || len(filtered.getFilter()) > len(largest.getFilter()) {
 				largest = filtered
 			}
-			if filtered.filter.Load() == nil && (smallestUnloaded == nil || filtered.pairCount < smallestUnloaded.pairCount) {
+			if filtered.filter.Load() == nil && log.usesFilters() && (smallestUnloaded == nil || filtered.pairCount < smallestUnloaded.pairCount) {
 				smallestUnloaded = filtered
 			}
 		}

@@ -28,7 +28,8 @@ const (
 
 // testLimits make a few pages pass through every kind of table and merge.
 var testLimits = limits{
-	maxRecentCount: 1500, maxFilterBytes: 6000, chunkPageCount: 1, maxFanIn: 3, segmentSize: 3 * pageSize, importPause: time.Nanosecond, confirmTimeout: time.Minute,
+	maxRecentCount: 1500, maxFilterBytes: 6000, chunkPageCount: 1, maxFanIn: 3, segmentSize: 3 * pageSize,
+	importPause: time.Nanosecond, confirmTimeout: time.Minute, catchUpTimeout: time.Minute,
 }
 
 func requireNoError(t testing.TB, err error) {

@@ -87,21 +87,25 @@ func (l *firmLog) buildTable(ctx context.Context, pages pageRange, heldEnd refer
 		return nil, err
 	}
 	buffers.sortPairs()
-	return l.files.createTable(ctx, pages, int64(len(buffers.packedPairs)), &packedSource{packedPairs: buffers.packedPairs, firstPage: uint64(pages.first)})
+	source := &packedSource{packedPairs: buffers.packedPairs, firstPage: uint64(pages.first)}
+	return l.files.createTable(ctx, pages, int64(len(source.packedPairs)), source, l.usesFilters())
 }
 
-func (d *directory) createTable(ctx context.Context, pages pageRange, pairCount int64, source pairSource) (*table, error) {
+func (d *directory) createTable(ctx context.Context, pages pageRange, pairCount int64, source pairSource, hasFilter bool) (*table, error) {
 	created := newTable(d.lastTableNumber.Add(1), pages, max(pairCount, 1))
 	path := d.getPath(created.getFileName())
 	file, err := d.fileSystem.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	filtering := d.newFilteringSource(created, source)
-	if err := errors.Join(writeTable(ctx, created, file, filtering), file.Close()); err != nil {
+	if hasFilter {
+		filtering := d.newFilteringSource(created, source)
+		created.filter.Store(new(filtering.filter)) // A pointer into filtering would keep its sources in memory.
+		source = filtering
+	}
+	if err := errors.Join(writeTable(ctx, created, file, source), file.Close()); err != nil {
 		return nil, errors.Join(err, vfs.RemoveIfExists(d.fileSystem, path))
 	}
-	created.filter.Store(new(filtering.filter)) // A pointer into filtering would keep its sources in memory.
 	d.keepOpen(created)
 	return created, nil
 }

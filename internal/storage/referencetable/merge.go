@@ -127,7 +127,7 @@ func (l *firmLog) mergeTables(ctx context.Context, class int, config *Config) (i
 	if len(inputs) == 0 {
 		return false, nil
 	}
-	created, err := l.files.writeMergedTable(ctx, inputs, config.GetAvailableDiskBytes)
+	created, err := l.files.writeMergedTable(ctx, inputs, l.usesFilters(), config.GetAvailableDiskBytes)
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if setMerging(inputs, false); err != nil {
@@ -137,7 +137,7 @@ func (l *firmLog) mergeTables(ctx context.Context, class int, config *Config) (i
 	return true, nil
 }
 
-func (d *directory) writeMergedTable(ctx context.Context, inputs []*table, getAvailableDiskBytes func() uint64) (*table, error) {
+func (d *directory) writeMergedTable(ctx context.Context, inputs []*table, hasFilter bool, getAvailableDiskBytes func() uint64) (*table, error) {
 	sources, byteCount := make([]pairSource, len(inputs)), uint64(0)
 	for index, input := range inputs {
 		file, err := d.openTable(input)
@@ -152,7 +152,64 @@ func (d *directory) writeMergedTable(ctx context.Context, inputs []*table, getAv
 			return nil, fmt.Errorf("the disk has %d free bytes, and the merge needs %d", availableBytes, byteCount+reservedDiskBytes)
 		}
 	}
-	return d.createTable(ctx, pageRange{inputs[0].pages.first, inputs[len(inputs)-1].pages.end}, sumPairs(inputs), newMergedSource(inputs, sources))
+	source := newMergedSource(inputs, sources)
+	if root, isMerged := source.(*mergedSource); isMerged && len(inputs) > 2*maxTableCount {
+		// After an import, lookups read every input until the merge ends, so it uses three cores.
+		for side := range root.sources {
+			background := startBackgroundSource(root.sources[side])
+			defer background.stopReading()
+			root.sources[side] = background
+		}
+	}
+	return d.createTable(ctx, pageRange{inputs[0].pages.first, inputs[len(inputs)-1].pages.end}, sumPairs(inputs), source, hasFilter)
+}
+
+// backgroundSource reads a source ahead on a goroutine of its own.
+type backgroundSource struct {
+	filled, free chan []pair
+	current      []pair
+	// err is set before filled is closed.
+	err error
+}
+
+func startBackgroundSource(source pairSource) *backgroundSource {
+	const bufferCount, bufferSize = 4, 32 * pairBatchSize
+	s := &backgroundSource{filled: make(chan []pair, bufferCount), free: make(chan []pair, bufferCount)}
+	for range bufferCount {
+		s.free <- make([]pair, 0, bufferSize)
+	}
+	go func() {
+		defer close(s.filled)
+		for buffer := range s.free {
+			for hasMore := true; hasMore && len(buffer) <= bufferSize-pairBatchSize; {
+				var pairs []pair
+				pairs, s.err = source.readPairs()
+				buffer, hasMore = append(buffer, pairs...), len(pairs) > 0
+			}
+			if s.err != nil || len(buffer) == 0 {
+				return
+			}
+			s.filled <- buffer
+		}
+	}()
+	return s
+}
+
+func (s *backgroundSource) readPairs() ([]pair, error) {
+	if s.current != nil {
+		s.free <- s.current[:0]
+	}
+	if s.current = <-s.filled; s.current == nil {
+		return nil, s.err
+	}
+	return s.current, nil
+}
+
+// stopReading returns once the goroutine has ended.
+func (s *backgroundSource) stopReading() {
+	close(s.free)
+	for range s.filled {
+	}
 }
 
 // mergedSource merges two sources.

@@ -1,6 +1,7 @@
 package referencetable
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -21,7 +22,7 @@ func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
 		requireNoError(t, files.fileSystem.CreateDirectory(testDirectory))
 		expected, firstPage := map[uint64][]int64{0: nil, 1<<keyBits - 1: nil}, int64(1<<31)
 		var tables []*table
-		for _, pairCount := range []int{6000, 1, 300, 2000, 2} {
+		for _, pairCount := range []int{6000, 1, 300, 2000, 2, 40, 1000} {
 			buffers, pages := new(sortBuffers), pageRange{firstPage, firstPage + int64(pairCount)/7 + 1}
 			for range pairCount {
 				key, offset := newKey(), random.Int64N(pages.getCount())
@@ -32,9 +33,9 @@ func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
 			}
 			buffers.sortPairs()
 			source := &packedSource{packedPairs: buffers.packedPairs, firstPage: uint64(firstPage)}
-			tables, firstPage = append(tables, chaintest.Must(files.createTable(t.Context(), pages, int64(len(source.packedPairs)), source))), pages.end
+			tables, firstPage = append(tables, chaintest.Must(files.createTable(t.Context(), pages, int64(len(source.packedPairs)), source, false))), pages.end
 		}
-		merged := chaintest.Must(files.writeMergedTable(t.Context(), tables, nil))
+		merged := chaintest.Must(files.writeMergedTable(t.Context(), tables, true, nil))
 		if name != "uniform" {
 			merged.filter.Store(new(merged.getFilter().halveFilter(merged.pairCount)))
 		}
@@ -84,5 +85,23 @@ func TestLongMergeLeavesAtMostFourTables(t *testing.T) {
 	}
 	if inputs := state.selectMerge(0, &limits{maxRecentCount: 1 << 20, maxFanIn: 32}); !slices.Equal(inputs, state.tables[3:]) {
 		t.Errorf("the merge has %d inputs, expected the last 2", len(inputs))
+	}
+}
+
+func TestMergeOfManyTablesFailsAtADamagedBlock(t *testing.T) {
+	disk := crashfs.New()
+	files := &directory{fileSystem: disk, path: testDirectory}
+	requireNoError(t, disk.CreateDirectory(testDirectory))
+	var tables []*table
+	for page := range int64(8) {
+		source := &packedSource{firstPage: uint64(page)}
+		for key := range uint64(1 << 16) {
+			source.packedPairs = append(source.packedPairs, key<<48)
+		}
+		tables = append(tables, chaintest.Must(files.createTable(t.Context(), pageRange{page, page + 1}, 1<<16, source, false)))
+	}
+	requireNoError(t, disk.CorruptByte(files.getPath(tables[5].getFileName()), 200*blockSize))
+	if _, err := files.writeMergedTable(t.Context(), tables, false, nil); !errors.Is(err, errDamaged) || len(disk.ListFiles()) != len(tables) {
+		t.Errorf("error = %v with the files %v, expected %v and no new file", err, disk.ListFiles(), errDamaged)
 	}
 }

@@ -33,6 +33,8 @@ const (
 	// openTimeout and closeTimeout bound the wait for a disk that does not respond.
 	openTimeout  = 10 * time.Second
 	closeTimeout = 10 * time.Second
+	// catchUpTimeout bounds the delay of the node's start by the heights that a crash has lost.
+	catchUpTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -71,9 +73,9 @@ type limits struct {
 	// chunkPageCount imported pages are sorted at once, in 16 bytes for each entry.
 	chunkPageCount int64
 	// maxFanIn tables are merged at once during an import.
-	maxFanIn                    int
-	segmentSize                 int64
-	importPause, confirmTimeout time.Duration
+	maxFanIn                                    int
+	segmentSize                                 int64
+	importPause, confirmTimeout, catchUpTimeout time.Duration
 }
 
 // Tables holds the reference logs and tables of one node. It is safe for concurrent use.
@@ -111,7 +113,8 @@ func newTables(config Config) *Tables {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.limits = cmp.Or(config.limits, limits{
 		maxRecentCount: int(min(config.CacheBytes/3/bytesPerRecentPair, 1<<28)), maxFilterBytes: config.CacheBytes / 3 * 2,
-		chunkPageCount: 1024, maxFanIn: 32, segmentSize: 1 << 30, importPause: importPause, confirmTimeout: confirmTimeout,
+		chunkPageCount: 1024, maxFanIn: 32, segmentSize: 1 << 30,
+		importPause: importPause, confirmTimeout: confirmTimeout, catchUpTimeout: catchUpTimeout,
 	})
 	t := &Tables{
 		config: config, commits: make(chan *chain.Result, commitQueueLength), workersDone: make(chan struct{}),
@@ -135,14 +138,18 @@ func Open(config Config) (*Tables, error) {
 	}
 	ctx, stopWorkers := context.WithCancel(context.Background())
 	t.stopWorkers = stopWorkers
-	started := make(chan struct{})
+	loaded, caughtUp := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(t.workersDone)
-		t.closeError = t.runWorkers(ctx, sync.OnceFunc(func() { close(started) }))
+		t.closeError = t.runWorkers(ctx, sync.OnceFunc(func() { close(loaded) }), sync.OnceFunc(func() { close(caughtUp) }))
 	}()
 	select {
-	case <-started:
+	case <-loaded:
 	case <-time.After(openTimeout):
+	}
+	select {
+	case <-caughtUp:
+	case <-time.After(t.config.limits.catchUpTimeout):
 	}
 	return t, nil
 }

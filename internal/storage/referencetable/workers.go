@@ -63,18 +63,20 @@ func (r *errorReporter) reportError(ctx context.Context, err error) {
 	}
 }
 
-// runWorkers runs until ctx ends. It calls onStart once it has followed the store as far as it can, or has failed.
-func (t *Tables) runWorkers(ctx context.Context, onStart func()) error {
+// runWorkers runs until ctx ends. It calls onLoad after an attempt to load the manifest, and onCatchUp once it has followed the store as far as it can.
+func (t *Tables) runWorkers(ctx context.Context, onLoad, onCatchUp func()) error {
 	reporter := errorReporter{tables: t}
 	for err := t.loadManifest(); err != nil; err = t.loadManifest() {
 		t.followFailure.Store(new(err))
 		reporter.reportError(ctx, err)
-		if onStart(); wait.ForDelay(ctx, tickInterval) != nil {
+		onLoad()
+		if onCatchUp(); wait.ForDelay(ctx, tickInterval) != nil {
 			return t.closeFiles()
 		}
 	}
+	onLoad()
 	workers := t.startWorkers(ctx)
-	t.runFollower(ctx, onStart)
+	t.runFollower(ctx, onCatchUp)
 	workers.Wait()
 	if err := t.saveProgress(); err != nil { // That loses no more than progress.
 		t.config.Logger.Error("the reference tables could not save their progress", "error", err)
@@ -154,7 +156,7 @@ func (t *Tables) repeatStep(ctx context.Context, step func() (isChanged bool, er
 	}
 }
 
-func (t *Tables) runFollower(ctx context.Context, onStart func()) {
+func (t *Tables) runFollower(ctx context.Context, onCatchUp func()) {
 	f, reporter := &follower{Tables: t, settledHeight: t.config.State.GetView().GetHeight() - 1}, errorReporter{tables: t}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -173,7 +175,7 @@ func (t *Tables) runFollower(ctx context.Context, onStart func()) {
 			continue
 		}
 		if !isChanged {
-			onStart()
+			onCatchUp()
 		}
 		if err != nil {
 			woken = nil
