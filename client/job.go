@@ -17,7 +17,7 @@ const (
 	// noHeightLimit is the covered height of an entry that needed no reference check.
 	noHeightLimit types.Height = math.MaxUint64
 	// maxCheckReferences bounds a firmCheck, the smallest lookup that a retry can fall back to.
-	maxCheckReferences = 1024
+	maxCheckReferences = 4096
 )
 
 var errTooManyLookalikes = fmt.Errorf("the row waits until %d lookalikes of its reference have left the reference window", types.MaxLookalikes)

@@ -10,24 +10,25 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// maxReceiptRequestRows keeps a GetReceipts response below one megabyte.
-	maxReceiptRequestRows = 1024
+	// maxReceiptRequestRows is large, because each request costs the node a read of its whole blocks.
+	maxReceiptRequestRows = zuvarov1.MaxReceiptPositions
 	// maxReceiptRequestBlocks bounds the work of one request, which a timeout would discard: the node reads each
 	// block, and the client verifies it. The blocks of all requests in flight fit in maxCachedBlocks.
 	maxReceiptRequestBlocks = 32
 	// maxReceiptRequests bounds the GetReceipts requests in flight, which read a node's disk.
 	maxReceiptRequests = 16
 	// A request takes one of those slots for each receiptSlotRows rows, so that all responses together cross a slow link in seconds.
-	receiptSlotRows = 256
+	receiptSlotRows = 1024
 	// receiptQueueTime is the time allowed for a node's queue of blocks to read.
 	receiptQueueTime = time.Second
 	// receiptRowTime and receiptBlockTime are the time allowed for each row and each block of a request. The second
 	// includes the wait while the client verifies the blocks of the other requests.
-	receiptRowTime   = time.Millisecond
+	receiptRowTime   = 250 * time.Microsecond
 	receiptBlockTime = 100 * time.Millisecond
 )
 
@@ -51,7 +52,7 @@ func splitReceiptRequests[T any](items []T, getHeight func(T) types.Height) iter
 	}
 }
 
-// receiptQueue admits the GetReceipts requests in order. A node decodes a whole block for one receipt, so each request
+// receiptQueue admits the GetReceipts requests in order. A node reads a whole block for one receipt, so each request
 // takes along the waiting rows of its blocks. The work for a row then falls as a backlog grows.
 type receiptQueue struct {
 	slots *semaphore.Weighted
