@@ -24,6 +24,8 @@ type attempt struct {
 	sendTime    time.Time
 	upload      *upload
 	isAtOwnNode bool
+	// isWatchOnly says that the node only returns receipts, and that no batch relies on the attempt.
+	isWatchOnly bool
 	// check is the weakest state of the batches at sendTime.
 	check checkState
 	// answerDelay after sendTime, the first message is due.
@@ -47,7 +49,7 @@ func (a *attempt) hasPendingBatch() bool {
 // recordWindows applies the node's claim about the firm of the batches. Actions have another window.
 func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
 	for _, window := range windows {
-		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAction() {
+		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAction() && !a.isWatchOnly {
 			first.getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
 		}
 	}
@@ -95,7 +97,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attem
 func (c *Client) receiveResults(ctx context.Context, a *attempt, report func(attemptEvent)) error {
 	// The receipt queue fetches first outcomes, so that no result of this call waits for a read of an old block.
 	message := &zuvarov1.SubmitBatchesRequest{
-		Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true, RequiresLocalCheck: a.check.isPending(),
+		Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true, RequiresLocalCheck: a.check.isPending(), IsWatchOnly: a.isWatchOnly,
 		// A merged result has no is_repeat, which the submitter of a draft may need.
 		AcceptsMergedResults: !slices.ContainsFunc(a.batches, func(batch *outgoingBatch) bool { return batch.entries[0].isCosigned() }),
 	}

@@ -18,6 +18,8 @@ const (
 	maxAbandonedAttempts = 2
 	// maxAnswerDelay bounds the wait for a first answer, which the stalls of an outage would otherwise raise to a minute.
 	maxAnswerDelay = 2 * maxHedgeDelay
+	// minWatchGain is the difference of round trips from which receipts are worth a second request, to a near node.
+	minWatchGain = 60 * time.Millisecond
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
 )
@@ -59,7 +61,7 @@ func (j *job) deliverBatches(batches []*outgoingBatch, checked checkedBlock) {
 	for d.sendDueBatches(ctx); d.pendingCount > 0; {
 		select {
 		case event := <-d.events:
-			d.handleEvent(event)
+			d.handleEvent(ctx, event)
 		case check := <-d.lateChecks:
 			d.handleLateCheck(check)
 		case <-ticker.C:
@@ -117,8 +119,9 @@ func (d *delivery) sendDueBatches(ctx context.Context) {
 		if pendingBytes >= 2*limit {
 			return
 		}
-		entryNode := d.selectOwnNode(d.firm, d.previousNodes)
-		if entryNode == nil && slices.ContainsFunc(due, isUnchecked) {
+		needsIndex := slices.ContainsFunc(due, isUnchecked)
+		entryNode := d.selectOwnNode(d.firm, d.previousNodes, needsIndex)
+		if entryNode == nil && needsIndex {
 			unchecked := slices.DeleteFunc(slices.Clone(due), func(batch *outgoingBatch) bool { return !isUnchecked(batch) })
 			due = slices.DeleteFunc(due, isUnchecked)
 			d.startLateCheck(ctx, unchecked)
@@ -157,6 +160,27 @@ func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *u
 	go d.runAttempt(ctx, a, d.events)
 }
 
+// watchNearNode also asks a near node for the receipts of a, which a distant one has answered. ctx ends with the delivery.
+func (d *delivery) watchNearNode(ctx context.Context, a *attempt) {
+	if a.node.getRoundTrip() < minWatchGain || d.queue.commits.getProgress().isOverloaded() {
+		return
+	}
+	nodes, nearCount := rankEntryNodes(d.pool.getEntryCandidates())
+	// Only the entry node can tell whether the submitter of a draft was the first.
+	batches := slices.DeleteFunc(slices.Clone(a.batches), func(batch *outgoingBatch) bool {
+		return batch.attempt != a || batch.check.isPending() || batch.entries[0].isCosigned()
+	})
+	if len(batches) == 0 || nearCount == 0 || a.node.getRoundTrip()-nodes[0].getRoundTrip() < minWatchGain {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	watch := &attempt{
+		node: nodes[d.pool.selectionCount.Add(1)%uint64(min(nearCount, foreignEntryNodeCount))], batches: batches,
+		cancel: cancel, sendTime: a.sendTime, upload: a.upload, hasAnswered: true, isWatchOnly: true,
+	}
+	go d.runAttempt(ctx, watch, d.events)
+}
+
 // getSlowdown returns how often a wait is doubled. The first resend is not slowed down: two nodes of one machine fail together.
 func getSlowdown(stallCount int) int { return min(max(stallCount-1, 0), 5) }
 
@@ -168,7 +192,7 @@ func appendNodeOnce(nodes []*node, n *node) []*node {
 	return append(excludeNodes(nodes, []*node{n}), n)
 }
 
-func (d *delivery) handleEvent(event attemptEvent) {
+func (d *delivery) handleEvent(ctx context.Context, event attemptEvent) {
 	a := event.attempt
 	if event.err != nil {
 		if !errors.Is(event.err, errStreamEnded) {
@@ -193,6 +217,7 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		a.upload.recordAnswer(a.node.getRoundTrip())
 		d.pool.recordResponseTime(a.node, time.Since(a.sendTime))
 		a.node.peakDelay.recordDelay(time.Since(a.sendTime) - a.node.getTransitTime() - a.upload.allowance)
+		d.watchNearNode(ctx, a)
 	}
 }
 
@@ -209,6 +234,9 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		d.firm.ownChecks.recordFailure()
 		d.replaceBatch(batch)
 		return
+	}
+	if code == zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND && batch.check.isPending() {
+		a.node.checkFailureTime.advanceTo(time.Now())
 	}
 	// A node whose window is full keeps the batch while it proves its progress. Another one would add to the firm's backlog.
 	if code != zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED || !d.stalls.isDelivering(a.node) || time.Since(d.signingTime) > maxQueueFactor*d.stalls.getReceiptTimeout() {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 )
 
 const (
@@ -10,24 +11,31 @@ const (
 	workPerOwnNode = 16_384
 	// foreignEntryNodeCount other nodes take turns. If one withholds batches, those of the second overtake them.
 	foreignEntryNodeCount = 2
+	// checkFailureMemory is how long an own node that could not check a batch counts as one without the index.
+	checkFailureMemory = 5 * time.Second
 )
 
-// getEntryFilter returns the test of whether an own node of f should get its batches.
-func (c *Client) getEntryFilter(f *firm) func(*node) bool {
+// listOwnNodes returns the own nodes of f that should get its batches. With needsIndex, they must be able to check its references.
+func (c *Client) listOwnNodes(f *firm, failedNodes []*node, needsIndex bool) []*node {
 	failoverDelay := c.stalls.getFailoverDelay(&f.queue.commits)
-	return func(n *node) bool { return !n.isAvoidedAsEntry() && !n.isDownFor(failoverDelay) }
+	return slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
+		return n.isAvoidedAsEntry() || n.isDownFor(failoverDelay) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes) ||
+			(needsIndex && (!n.mayIndex(f.Firm) || time.Since(n.checkFailureTime.getTime()) < checkFailureMemory))
+	})
 }
 
-// selectOwnNode returns a nearest own node of f, which may be nil, that is not among failedNodes. However far it is, it is
-// no slower than another firm's node, which would have to ask it for an attestation. It returns nil if there is none.
-func (c *Client) selectOwnNode(f *firm, failedNodes []*node) *node {
+// selectOwnNode returns a nearest own node of f, which may be nil, that is not among failedNodes. However far it is, it is no slower
+// than another firm's node, which would have to ask it for an attestation. For that reason one with the index goes first, and
+// needsIndex allows no other. It returns nil if there is none.
+func (c *Client) selectOwnNode(f *firm, failedNodes []*node, needsIndex bool) *node {
 	if f == nil {
 		return nil
 	}
-	isUsable := c.getEntryFilter(f)
-	nodes, nearCount := rankEntryNodes(slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
-		return !isUsable(n) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes)
-	}))
+	nodes := c.listOwnNodes(f, failedNodes, true)
+	if len(nodes) == 0 && !needsIndex {
+		nodes = c.listOwnNodes(f, failedNodes, false)
+	}
+	nodes, nearCount := rankEntryNodes(nodes)
 	if len(nodes) == 0 {
 		return nil
 	}

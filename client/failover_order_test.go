@@ -11,7 +11,7 @@ func TestResendLeavesTheOperatorOfASilentNode(t *testing.T) {
 	pool := &nodePool{nodes: []*node{silent, newMeasuredNode("own", time.Millisecond), other}}
 	silent.markDown(0)
 	f := &firm{ownNodes: pool.nodes[:2], queue: newFirmQueue(nil, nil, 1)}
-	if (&Client{pool: pool, stalls: stallDetector{pool: pool}}).selectOwnNode(f, []*node{silent}) != nil || pool.selectEntryNode([]*node{silent}) != other {
+	if (&Client{pool: pool, stalls: stallDetector{pool: pool}}).selectOwnNode(f, []*node{silent}, false) != nil || pool.selectEntryNode([]*node{silent}) != other {
 		t.Error("the resend goes to a node of the same operator, which may be on the failed machine")
 	}
 }

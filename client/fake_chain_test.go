@@ -32,6 +32,8 @@ type fakeChain struct {
 	uses map[referenceKey][]types.Position
 	// resolutions holds the rows of each posted group that has ended.
 	resolutions map[referenceKey][]types.Position
+	// watchedReferences has the first reference of each batch that a node was asked to watch.
+	watchedReferences sync.Map
 	// isStalled stops blocks, and isCensoring empties them.
 	isStalled, isCensoring bool
 	// hasTooManyLookalikes, if set, makes each row of a block a duplicate without a first use if it returns true.

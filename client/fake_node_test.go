@@ -15,6 +15,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
@@ -189,6 +190,9 @@ func proveRange(block *proofchain.Block, first uint32, count int) (proof []byte)
 }
 
 func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchesRequest], stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse]) error {
+	if request.Msg.GetIsWatchOnly() {
+		return n.watchBatches(ctx, request.Msg.GetBatches(), stream)
+	}
 	n.submissionCount.Add(1)
 	faults, response := n.faults.Load(), new(zuvarov1.SubmitBatchesResponse)
 	pending := map[uint32]*types.Batch{}
@@ -230,6 +234,22 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 		}
 	}
 	response.Windows = faults.listWindows()
+	return n.sendResults(ctx, response, pending, stream)
+}
+
+func (n *fakeNode) watchBatches(ctx context.Context, batches [][]byte, stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse]) error {
+	pending := map[uint32]*types.Batch{}
+	for index, data := range batches {
+		pending[uint32(index)] = chaintest.Must(types.DecodeBatch(data))
+		n.watchedReferences.Store(pending[uint32(index)].GetRowReference(0), true)
+	}
+	return n.sendResults(ctx, new(zuvarov1.SubmitBatchesResponse), pending, stream)
+}
+
+// sendResults sends response, and then the results of pending.
+func (n *fakeNode) sendResults(ctx context.Context, response *zuvarov1.SubmitBatchesResponse, pending map[uint32]*types.Batch,
+	stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse],
+) error {
 	err := stream.Send(response)
 	for ; err == nil && len(pending) > 0 && ctx.Err() == nil; time.Sleep(fakeBlockInterval / 4) {
 		if faults := n.faults.Load(); !faults.isPaused && !faults.hidesReceipts {

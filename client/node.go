@@ -60,6 +60,8 @@ type node struct {
 	bodyLimit      bodyLimit
 	// receiptTime is when the node last sent the receipts of a batch.
 	receiptTime latestTime
+	// checkFailureTime is when its index last failed to decide a batch that was submitted first.
+	checkFailureTime latestTime
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil. downTime is when it was last set.

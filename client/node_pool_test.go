@@ -44,7 +44,7 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 		f.selectionCount.Store(math.MaxUint64)
 		c.pool.selectionCount.Store(math.MaxUint64)
 		for index := range 2 * len(expected) {
-			n := c.selectOwnNode(f, nil)
+			n := c.selectOwnNode(f, nil, false)
 			if n == nil {
 				n = c.pool.selectEntryNode(nil)
 			}
@@ -56,6 +56,12 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 	requireSelection(1, own)
 	requireSelection(workPerOwnNode, own, secondOwn)
 	requireSelection(1<<20, own, secondOwn)
+	own.hasStatus = true // It lists no indexed firm.
+	requireSelection(1<<20, secondOwn)
+	secondOwn.hasStatus, farOwn.hasStatus = true, true
+	if requireSelection(1, own); c.selectOwnNode(f, nil, true) != nil {
+		t.Error("an unchecked batch goes to a node without the index")
+	}
 	own.avoidAsEntryUntil = time.Now().Add(-time.Second)
 	requireSelection(1, secondOwn)
 	own.markDown(0)

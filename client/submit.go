@@ -131,7 +131,9 @@ func (c *Client) initializeDispatcher() {
 	c.dispatcher = dispatcher{
 		lifetime: c.lifetime, options: &c.options, queues: []*firmQueue{c.keylessQueue}, startJob: c.startJob,
 		getLinger: func() time.Duration {
-			return c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load())
+			// Nodes that answer slowly are short of CPU, and a request costs them as much as many rows.
+			busyDelay := min(time.Duration(c.pool.meanResponseTime.Load()), c.options.MaxLinger)
+			return max(c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load()), busyDelay)
 		},
 		failEntries: func(entries []*entry, cause error) {
 			c.tasks.Go(func() { c.failEntries(StatusUnknown, cause, entries...) })

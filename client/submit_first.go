@@ -24,7 +24,7 @@ func (c *Client) canSubmitFirst(f *firm) bool {
 	missTime, latest := f.ownChecks.missTime.getTime(), c.chain.getBlock(c.chain.getHeight())
 	return missTime.After(f.ownChecks.failureTime.getTime()) &&
 		time.Since(missTime) < time.Duration(c.getHeightSlack())*c.genesis.Parameters.GetBlockInterval()/2 &&
-		latest != nil && latest.isOfProtocol4() && latest.GetHeight() >= c.chain.saved.getHeight() && slices.ContainsFunc(f.ownNodes, c.getEntryFilter(f))
+		latest != nil && latest.isOfProtocol4() && latest.GetHeight() >= c.chain.saved.getHeight() && len(c.listOwnNodes(f, nil, true)) > 0
 }
 
 // isCheckableByOwnNode reports whether a miss in the index of the entry's first firm is all that its first signing needs.

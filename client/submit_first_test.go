@@ -178,3 +178,43 @@ func TestRerunSignsNothingOnceAReferenceWasFoundUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnNodeThatCannotCheckIsNotTriedForEachBatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	config := f.newConfig(0)
+	config.Endpoints[1].Firm = config.Endpoints[0].Firm
+	c := f.openClient(config, client.Options{HedgeDelay: time.Minute})
+	f.settle(c, newRow(0, "first", 1))
+	c.ExpectMisses(proofchain.GetFirmName(0))
+	preferred, rowCount := int(f.nodes[1].submissionCount.Load()), 0
+	f.setFaults(nodeFaults{firstIndexedHeight: 2}, preferred)
+	f.waitUntil(func() bool {
+		previousCount := f.nodes[preferred].submissionCount.Load() + int64(c.GetStatistics().ReferenceCheckCount)
+		rowCount++
+		f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, fmt.Sprint("row-", rowCount), 1))...)
+		return f.nodes[preferred].submissionCount.Load()+int64(c.GetStatistics().ReferenceCheckCount) == previousCount
+	})
+}
+
+func TestNearNodeReturnsTheReceiptsOfADistantOwnNodeAndGetsNoUncheckedBatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{roundTrip: time.Second / 2}, 0)
+	c, rowCount := f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Minute}), 0
+	settleRow := func() (isWatched bool) {
+		rowCount++
+		reference := fmt.Sprint("row-", rowCount)
+		f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, reference, 1))...)
+		_, isWatched = f.watchedReferences.Load(reference)
+		return isWatched
+	}
+	f.waitUntil(settleRow) // The first rows precede the measurement of the round trips.
+	c.ExpectMisses(proofchain.GetFirmName(0))
+	f.setFaults(nodeFaults{roundTrip: time.Second / 2, hidesReceipts: true}, 0)
+	settleRow() // With this HedgeDelay, a resend would come after the timeout.
+	f.setFaults(nodeFaults{roundTrip: time.Second / 2, omitsCheckedIndexes: true}, 0)
+	if settleRow() {
+		t.Error("another firm got a batch that the own node had not checked")
+	}
+}

@@ -94,6 +94,7 @@ func (c *submission) decodeAndReserveBatch(encoded []byte) (*types.Batch, error)
 	if err != nil {
 		return nil, newError(codeMalformedBatch, "%v", err)
 	}
+	// A watched batch reserves space too, which bounds the signature checks of a connection.
 	if _, isCommitted := c.State.FindBatch(batch.ID); !isCommitted && c.session.ReserveBatch(batch) != nil {
 		return nil, errQueueFull
 	}

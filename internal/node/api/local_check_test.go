@@ -74,6 +74,20 @@ func TestOneResultCoversBatchesThatFollowEachOtherInTheRequestAndTheBlock(t *tes
 	}
 }
 
+func TestWatchedBatchIsNotAdmittedAndGetsItsResult(t *testing.T) {
+	node := startTestNode(t)
+	batch := node.signVersion2(node.ChainID, 1, "watched")
+	request := newSubmitRequest(batch)
+	request.IsWatchOnly = true
+	stream := node.openStream(request)
+	stream.receiveResults(0)
+	if usage := node.dependencies.Bundler.GetTotalUsage(); usage.AdmittedWork+usage.QueuedWork > 0 {
+		t.Errorf("usage = %+v, expected no work", usage)
+	}
+	node.commitBundles(node.SignBundle(0, []*types.Batch{batch}))
+	stream.expectStatuses(batch, stream.receiveResults(1)[0], types.StatusSettled)
+}
+
 // receiveMessages starts the call of request, and returns a function that waits for its next message.
 func (n *testNode) receiveMessages(request *zuvarov1.SubmitBatchesRequest) func() *zuvarov1.SubmitBatchesResponse {
 	stream := chaintest.Must(n.ledger.SubmitBatches(n.t.Context(), connect.NewRequest(request)))

@@ -45,7 +45,7 @@ func (c *submission) startReferenceChecks(ctx context.Context, batches []*submit
 			admissible = append(admissible, batch)
 		}
 	}
-	if len(admissible) > 0 && c.CheckReadiness() == nil {
+	if len(admissible) > 0 && !c.isWatchOnly && c.CheckReadiness() == nil {
 		c.checkReferences(ctx, admissible...)
 	}
 }

@@ -70,8 +70,8 @@ type submission struct {
 	remainingProofCount int
 	// areReferencesChecked says that the caller has checked for damage, and that a lookup on other nodes is unnecessary or unwanted.
 	areReferencesChecked bool
-	// requiresLocalCheck and acceptsMergedResults are those of the request.
-	requiresLocalCheck, acceptsMergedResults bool
+	// requiresLocalCheck, acceptsMergedResults and isWatchOnly are those of the request.
+	requiresLocalCheck, acceptsMergedResults, isWatchOnly bool
 	// checkedIndexes are the checked_batch_indexes of the next response.
 	checkedIndexes []uint32
 	// refusesOnlyExponents is set for a caller that states a check without a rule. It can neither mark a
@@ -106,7 +106,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
 		areReferencesChecked: request.CheckedRule >= types.ReferenceRule || request.RequiresLocalCheck, refusesOnlyExponents: request.ReferencesChecked,
-		requiresLocalCheck: request.RequiresLocalCheck, acceptsMergedResults: request.AcceptsMergedResults,
+		requiresLocalCheck: request.RequiresLocalCheck, acceptsMergedResults: request.AcceptsMergedResults, isWatchOnly: request.IsWatchOnly,
 		finishedChecks: make(chan *firmCheck), session: s.Bundler.OpenSession(getCall(ctx).connection.name),
 	}
 	defer call.session.Close()
@@ -129,7 +129,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 			call.examineBatches(ctx, height)
 		}
 		finished, wakeDelay := call.takeFinishedBatches(ctx)
-		isAdmitting.Store(slices.ContainsFunc(call.open, (*submittedBatch).awaitsAdmission))
+		isAdmitting.Store(!call.isWatchOnly && slices.ContainsFunc(call.open, (*submittedBatch).awaitsAdmission))
 		endIfClosed()
 		if emitErr == nil && (isFirstPass || len(finished) > 0) {
 			emitErr = emit(call, finished)
@@ -197,10 +197,10 @@ func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
 
 func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
 	err := c.checkBatch(ctx, batch.Batch)
-	if err == nil && batch.ticket == nil {
-		err = c.admitBatch(ctx, batch)
-	} else if err == nil {
+	if err == nil && batch.ticket != nil {
 		err = batch.ticket.GetDropCause()
+	} else if err == nil && !c.isWatchOnly {
+		err = c.admitBatch(ctx, batch)
 	}
 	batch.isEarly = errors.Is(err, chain.ErrBatchEarly)
 	if err == nil || (batch.isEarly && batch.CheckedHeight <= height+maxAwaitedLag) {

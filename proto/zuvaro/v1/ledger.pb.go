@@ -42,8 +42,10 @@ type SubmitBatchesRequest struct {
 	// Lets one result cover several batches; see BatchOutcomes.further_batch_count. The node then leaves is_repeat
 	// unset for a version 2 batch of one signer, so do not set it for a batch that another process has signed.
 	AcceptsMergedResults bool `protobuf:"varint,7,opt,name=accepts_merged_results,json=acceptsMergedResults,proto3" json:"accepts_merged_results,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The caller has submitted the batches to another node. This one admits none, and only returns their results.
+	IsWatchOnly   bool `protobuf:"varint,8,opt,name=is_watch_only,json=isWatchOnly,proto3" json:"is_watch_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesRequest) Reset() {
@@ -121,6 +123,13 @@ func (x *SubmitBatchesRequest) GetRequiresLocalCheck() bool {
 func (x *SubmitBatchesRequest) GetAcceptsMergedResults() bool {
 	if x != nil {
 		return x.AcceptsMergedResults
+	}
+	return false
+}
+
+func (x *SubmitBatchesRequest) GetIsWatchOnly() bool {
+	if x != nil {
+		return x.IsWatchOnly
 	}
 	return false
 }
@@ -2192,7 +2201,7 @@ var File_zuvaro_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xc4\x02\n" +
+	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xe8\x02\n" +
 	"\x14SubmitBatchesRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1d\n" +
 	"\n" +
@@ -2201,7 +2210,8 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\x12!\n" +
 	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\x120\n" +
 	"\x14requires_local_check\x18\x06 \x01(\bR\x12requiresLocalCheck\x124\n" +
-	"\x16accepts_merged_results\x18\a \x01(\bR\x14acceptsMergedResults\"\x89\x02\n" +
+	"\x16accepts_merged_results\x18\a \x01(\bR\x14acceptsMergedResults\x12\"\n" +
+	"\ris_watch_only\x18\b \x01(\bR\visWatchOnly\"\x89\x02\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\x12/\n" +
