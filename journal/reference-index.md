@@ -1,5 +1,7 @@
 # The reference index
 
+This is the Pebble index of releases up to 0.4.0. [Reference tables](reference-tables.md) have replaced it, and its benchmarks are in commit `026b7b8`.
+
 **Problem.** Before it signs, a client asks whether its references were ever used, so nearly every lookup is a miss. The
 largest firm can send 100,000 transfers a second, ten validators index it, and each has less than a core. Real
 references are often random (UETRs), the worst case for an LSM tree.
@@ -187,7 +189,7 @@ Opening 1,964 tables of 2,000 keys added 1.4 KB of Go heap each, beside the boun
 | One hash table on disk | It would need one read instead of six, but a random write for every insert, and a second structure to recover |
 | Pruning old references | Exactly once would no longer hold for ever |
 
-The projection in [storage.md](../docs/storage.md#cost-of-the-index) takes 0.75 times the size ratio as a level's write amplification (3.5 to 5.4 were measured
+The projection in the storage guide of 0.4.0 takes 0.75 times the size ratio as a level's write amplification (3.5 to 5.4 were measured
 at a ratio of 5.7), 13 ns of CPU for each byte written, and a time in proportion to the levels.
 
 ## Placement

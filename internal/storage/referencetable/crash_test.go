@@ -166,3 +166,29 @@ func TestLackOfFileDescriptorsDiscardsNothing(t *testing.T) {
 		t.Error("files were discarded")
 	}
 }
+
+// A half-finished copy of another node's directory leaves files that are intact, and have other content under the same name.
+func TestIntactFileOfAnotherHistoryIsNeverAMiss(t *testing.T) {
+	c, source := newDamageFixture(t)
+	other := newTestChain(t, types.Protocol4)
+	other.rowPrefix = "wor-"
+	other.commitHeights(7, 1500)
+	foreign := other.openCompleteTables(crashfs.New())
+	requireNoError(t, foreign.saveManifest())
+	ownTable, foreignTable := source.findLog(firstLog).tables[0], foreign.findLog(firstLog).tables[0]
+	segment := func(number int64) string { return getSegmentName(firstLog.String(), number) }
+	// An empty name stands for a lost file, so that the table is built again from the foreign pages.
+	for _, replacements := range []map[string]string{
+		{ownTable.getFileName(): foreignTable.getFileName()}, {segment(0): segment(0)}, {segment(1): segment(1)},
+		{segment(0): segment(0), ownTable.getFileName(): ""},
+	} {
+		disk := source.disk.Clone()
+		for name, foreignName := range replacements {
+			data, _ := vfs.ReadFile(foreign.disk, foreign.files.getPath(foreignName))
+			requireNoError(t, vfs.WriteFileAtomically(disk, source.files.getPath(name), data))
+		}
+		if c.requireRepair(disk, nil).GetDamageCount() == 0 {
+			t.Errorf("the replacements %v were not found", replacements)
+		}
+	}
+}

@@ -25,9 +25,8 @@ type directory struct {
 	// segmentSize is the size of each file of a log.
 	segmentSize int64
 	// maxFilterBytes bounds the filters of all tables.
-	maxFilterBytes  int64
-	lastTableNumber atomic.Uint64
-	openTableCount  atomic.Int64
+	maxFilterBytes int64
+	openTableCount atomic.Int64
 
 	mutex sync.Mutex
 	// unsyncedNames are the segments that were written since the last manifest.

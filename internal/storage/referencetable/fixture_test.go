@@ -60,7 +60,8 @@ type testChain struct {
 	results []*chain.Result
 	uses    map[firmForm][]modelUse
 	// queries has a sample of each firm's uses, and variants of those.
-	queries [testFirmCount][]types.ReferenceQuery
+	queries   [testFirmCount][]types.ReferenceQuery
+	rowPrefix string
 	// onCommit, if set, gets each result.
 	onCommit func(*chain.Result)
 }
@@ -70,7 +71,7 @@ func newTestChain(t testing.TB, protocol types.ProtocolVersion) *testChain {
 	parameters.ReferenceWindow = 4
 	c := &testChain{
 		Fixture: chaintest.NewFixture(chaintest.Options{Parameters: parameters, Protocol: protocol}), t: t, random: rand.New(rand.NewPCG(1, 2)),
-		store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{})), uses: map[firmForm][]modelUse{},
+		store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{})), uses: map[firmForm][]modelUse{}, rowPrefix: "row-",
 	}
 	c.state, c.history = c.NewState(), history.New(history.Config{Store: c.store.GetFullHistory()})
 	return c
@@ -108,7 +109,7 @@ func (c *testChain) addUse(outcome *types.Outcome, position types.Position) {
 	for _, form := range lookalike.ListFoldedForms(query.Reference) {
 		c.uses[firmForm{outcome.Firm, form}] = append(c.uses[firmForm{outcome.Firm, form}], modelUse{query, position})
 	}
-	if !strings.HasPrefix(query.Reference, "row-") || position.Index%300 == 0 {
+	if !strings.HasPrefix(query.Reference, c.rowPrefix) || position.Index%300 == 0 {
 		respelled := strings.ToUpper(strings.ReplaceAll(query.Reference, "ø", "o"))
 		c.queries[outcome.Firm] = append(c.queries[outcome.Firm], query, types.ReferenceQuery{Reference: query.Reference},
 			types.ReferenceQuery{Reference: respelled, Terms: query.Terms}, types.ReferenceQuery{Reference: respelled},
@@ -155,7 +156,7 @@ func (c *testChain) commitHeights(heightCount, rowCount int) {
 			}
 			transfers := []types.Transfer{newTransfer(fmt.Sprint("lø-", height)), newTransfer(strings.Repeat("0", c.random.IntN(6)) + "123")}
 			for row := range rowCount >> (3 * firm) {
-				transfers = append(transfers, newTransfer(fmt.Sprint("row-", height, "-", row)))
+				transfers = append(transfers, newTransfer(fmt.Sprint(c.rowPrefix, height, "-", row)))
 			}
 			transfers = slices.Insert(transfers, 2, transfers[0])
 			for chunk := range slices.Chunk(transfers, 1000) {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -80,19 +82,37 @@ func (s *packedSource) readPairs() ([]pair, error) {
 	return pairs, nil
 }
 
-// buildTable writes the table of pages, which are full and held up to heldEnd.
-func (l *firmLog) buildTable(ctx context.Context, pages pageRange, heldEnd referencelog.Digest, buffers *sortBuffers) (_ *table, err error) {
+// findHashBefore returns the authentic chain hash before page, which starts a table or the recent set, or is the last held one.
+func (l *firmLog) findHashBefore(state *logState, page int64, heldEnd referencelog.Digest) (types.Hash, error) {
+	if index := slices.IndexFunc(state.tables, func(t *table) bool { return t.pages.first == page }); index >= 0 {
+		return state.tables[index].startHash, nil
+	}
+	if state.recent != nil && state.recent.firstPage == page {
+		return state.recent.startHash, nil
+	}
+	_, hash, err := l.readPairs(nil, pageRange{page, heldEnd.Length/pageSize + 1}, heldEnd, heldEnd.Hash)
+	return hash, err
+}
+
+// buildTable writes the table of pages, which are full and held in state.
+func (l *firmLog) buildTable(ctx context.Context, state *logState, pages pageRange, buffers *sortBuffers) (_ *table, err error) {
+	defer func() { l.reportForeignPages(err, state.resetCount) }()
+	heldEnd, _ := state.findHeldEnd(pages.first * pageSize)
+	endHash, err := l.findHashBefore(state, pages.end, heldEnd)
+	if err != nil {
+		return nil, err
+	}
+	var startHash types.Hash
 	buffers.packedPairs = slices.Grow(buffers.packedPairs[:0], int(pages.getCount()*pageSize/referencelog.EntrySize))
-	if buffers.packedPairs, err = l.readPairs(buffers.packedPairs, pages, heldEnd); err != nil {
+	if buffers.packedPairs, startHash, err = l.readPairs(buffers.packedPairs, pages, heldEnd, endHash); err != nil {
 		return nil, err
 	}
 	buffers.sortPairs()
 	source := &packedSource{packedPairs: buffers.packedPairs, firstPage: uint64(pages.first)}
-	return l.files.createTable(ctx, pages, int64(len(source.packedPairs)), source, l.usesFilters())
+	return l.files.createTable(ctx, newTable(rand.Uint64(), pages, startHash, int64(len(source.packedPairs))), source, l.usesFilters())
 }
 
-func (d *directory) createTable(ctx context.Context, pages pageRange, pairCount int64, source pairSource, hasFilter bool) (*table, error) {
-	created := newTable(d.lastTableNumber.Add(1), pages, max(pairCount, 1))
+func (d *directory) createTable(ctx context.Context, created *table, source pairSource, hasFilter bool) (*table, error) {
 	path := d.getPath(created.getFileName())
 	file, err := d.fileSystem.Create(path)
 	if err != nil {
@@ -149,7 +169,7 @@ func (l *firmLog) flushRecent(ctx context.Context) error {
 		return nil
 	}
 	for _, pages := range l.listUnindexedPages(pageRange{l.recent.firstPage, l.head.getPage()}) {
-		created, err := l.buildTable(ctx, pages, l.head.Digest, new(sortBuffers))
+		created, err := l.buildTable(ctx, &l.logState, pages, new(sortBuffers))
 		if err != nil {
 			return err
 		}
@@ -158,25 +178,18 @@ func (l *firmLog) flushRecent(ctx context.Context) error {
 	return l.replaceRecent(l.head.getPage())
 }
 
-// selectPagesToIndex returns up to chunkPageCount held pages that are in no table and not in memory. While a gap shrinks it
-// returns only that many, next to the earlier ones.
+// selectPagesToIndex returns up to chunkPageCount held pages that are in no table and not in memory. They end where
+// findHashBefore has a hash. While a gap shrinks it returns only that many, and only from above the gap.
 func (s *logState) selectPagesToIndex(chunkPageCount int64) pageRange {
-	if s.gap == nil && s.recent == nil {
-		return pageRange{}
+	held, minCount := pageRange{}, int64(1)
+	if s.recent != nil {
+		held.end = s.recent.firstPage
+	} else if s.gap != nil && s.gap.end != s.gap.target.Digest {
+		held, minCount = pageRange{s.gap.end.Length / pageSize, s.gap.target.getPage()}, chunkPageCount
 	}
-	belowHead, minCount := pageRange{0, s.head.getPage()}, chunkPageCount
-	if s.gap == nil {
-		belowHead.end, minCount = s.recent.firstPage, 1
-	} else if s.gap.end != s.gap.target.Digest {
-		for _, pages := range s.listUnindexedPages(pageRange{s.gap.end.Length / pageSize, s.gap.target.getPage()}) {
-			if pages.getCount() >= chunkPageCount {
-				return pageRange{pages.end - chunkPageCount, pages.end}
-			}
-		}
-	}
-	for _, pages := range s.listUnindexedPages(belowHead) {
+	for _, pages := range s.listUnindexedPages(held) {
 		if pages.getCount() >= minCount {
-			return pageRange{pages.first, min(pages.first+chunkPageCount, pages.end)}
+			return pageRange{max(pages.end-chunkPageCount, pages.first), pages.end}
 		}
 	}
 	return pageRange{}
@@ -189,8 +202,7 @@ func (l *firmLog) indexPages(ctx context.Context, chunkPageCount int64, buffers 
 	if pages.getCount() == 0 {
 		return false, nil
 	}
-	heldEnd, _ := state.findHeldEnd(pages.first * pageSize)
-	created, err := l.buildTable(ctx, pages, heldEnd, buffers)
+	created, err := l.buildTable(ctx, &state, pages, buffers)
 	if err != nil {
 		return false, err
 	}

@@ -17,6 +17,9 @@ const pageSize = referencelog.PageSize
 // errOtherBranch means that the bytes of a log do not lead to a digest of the chain.
 var errOtherBranch = errors.New("the reference log differs from that of the chain")
 
+// errForeignPages means that intact pages are not those that the log has had, so that nothing shows which of them are right.
+var errForeignPages = fmt.Errorf("the reference log has pages of another history, and is %w", errDamaged)
+
 // cursor is the state of a log after all entries up to height.
 type cursor struct {
 	referencelog.Digest
@@ -64,6 +67,8 @@ type firmLog struct {
 
 	// suspectPage is one more than the number of a page whose read has failed, or 0.
 	suspectPage atomic.Int64
+	// foreignResetCount is one more than the resetCount at which errForeignPages was found, or 0.
+	foreignResetCount atomic.Int64
 	// importTime is that of the last imported shard, and retryTime that before which no block is read again after an error.
 	importTime, retryTime atomic.Pointer[time.Time]
 	// hadFalseTarget says that the blocks have contradicted a believed digest of a legacy log.
@@ -141,18 +146,39 @@ func (l *firmLog) findFailingPage(pages pageRange, heldEnd referencelog.Digest) 
 	return page
 }
 
-// readPairs appends the packed pairs of pages, whose offsets count from pages.first.
-func (l *firmLog) readPairs(packedPairs []uint64, pages pageRange, heldEnd referencelog.Digest) (_ []uint64, err error) {
+// readPairs appends the packed pairs of pages, whose offsets count from pages.first, and returns the chain hash before them.
+// The pages must lead to endHash, since a page of another history is consistent in itself too.
+func (l *firmLog) readPairs(packedPairs []uint64, pages pageRange, heldEnd referencelog.Digest, endHash types.Hash) (_ []uint64, startHash types.Hash, err error) {
 	const pagesPerRead = 16
 	var buffer []byte
 	var entries []referencelog.Entry
-	for page := pages.first; page < pages.end && page*pageSize < heldEnd.Length && err == nil; page += pagesPerRead {
+	var lastHash types.Hash
+	for page := pages.first; page < pages.end && page*pageSize < heldEnd.Length; page += pagesPerRead {
+		previousHash := lastHash
 		buffer, err = l.readPages(buffer, pageRange{page, min(page+pagesPerRead, pages.end)}, heldEnd, func(fragment referencelog.Fragment) {
-			entries = fragment.AppendEntries(entries[:0])
+			entries, lastHash = fragment.AppendEntries(entries[:0]), fragment.End.Hash
 			packedPairs = appendPackedPairs(packedPairs, entries, fragment.End.Length/pageSize-pages.first)
 		})
+		switch {
+		case err != nil:
+			return nil, startHash, err
+		case page == pages.first:
+			startHash = types.Hash(buffer)
+		case types.Hash(buffer) != previousHash:
+			return nil, startHash, errForeignPages
+		}
 	}
-	return packedPairs, err
+	if lastHash != endHash {
+		return nil, startHash, errForeignPages
+	}
+	return packedPairs, startHash, nil
+}
+
+// reportForeignPages marks the log for repairLog if err is errForeignPages, and was found at resetCount.
+func (l *firmLog) reportForeignPages(err error, resetCount int) {
+	if errors.Is(err, errForeignPages) {
+		l.foreignResetCount.Store(int64(resetCount) + 1)
+	}
 }
 
 func appendPackedPairs(packedPairs []uint64, entries []referencelog.Entry, pageOffset int64) []uint64 {
@@ -287,9 +313,9 @@ func (l *firmLog) loadRecent(maxPageCount int64) error {
 
 // replaceRecent requires writeMutex.
 func (l *firmLog) replaceRecent(firstPage int64) error {
-	packedPairs, err := l.readPairs(nil, pageRange{firstPage, l.head.getPage() + 1}, l.head.Digest)
-	if err == nil {
-		recent := newRecentSet(firstPage)
+	packedPairs, startHash, err := l.readPairs(nil, pageRange{firstPage, l.head.getPage() + 1}, l.head.Digest, l.head.Hash)
+	if l.reportForeignPages(err, l.resetCount); err == nil {
+		recent := newRecentSet(firstPage, startHash)
 		recent.addPairs(packedPairs, firstPage)
 		l.changeState(func() { l.recent = recent })
 	}

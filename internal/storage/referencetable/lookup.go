@@ -24,11 +24,11 @@ const (
 	maxCandidates = 64
 )
 
-// logView is the state of a complete log, with the pages that its recent set has for some keys.
+// logView is the state of a complete log, with the pairs that it has for some keys.
 type logView struct {
 	log *firmLog
 	logState
-	pages []int64
+	matches []pair
 }
 
 // firmView has everything that must be searched for the uses up to coveredHeight.
@@ -49,7 +49,7 @@ func (v *firmView) addLog(log *firmLog, keys []uint64) (_ types.Height, isComple
 		return 0, false
 	}
 	view := logView{log: log, logState: log.logState}
-	view.pages = log.recent.findPages(keys)
+	view.matches = log.recent.findPairs(keys)
 	v.logs = append(v.logs, view)
 	return log.head.height, true
 }
@@ -156,18 +156,15 @@ func (t *Tables) searchView(ctx context.Context, view *firmView, found *Candidat
 	for index := range view.logs {
 		viewed := &view.logs[index]
 		for _, searched := range viewed.tables {
-			pages, err := t.files.searchTable(ctx, searched, keys)
+			matches, err := t.files.searchTable(ctx, searched, keys)
 			if err != nil {
 				return err
 			}
-			viewed.pages = append(viewed.pages, pages...)
+			viewed.matches = append(viewed.matches, matches...)
 		}
 		if err := viewed.searchPages(ctx, found, probes); err != nil {
+			viewed.log.reportForeignPages(err, viewed.resetCount)
 			return err
-		}
-		// The pages that the keys name would hold other entries now.
-		if viewed.log.getState().resetCount != viewed.resetCount {
-			return errOtherBranch
 		}
 	}
 	if view.usesFormerIndex {
@@ -191,8 +188,8 @@ func (t *Tables) searchFormerIndex(ctx context.Context, found *Candidates) (err 
 	return err
 }
 
-// searchTable returns the pages that t has for any of keys.
-func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (pages []int64, err error) {
+// searchTable returns the pairs that t has for any of keys.
+func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (matches []pair, err error) {
 	if keys = t.getFilter().selectKeys(keys); len(keys) == 0 {
 		return nil, nil
 	}
@@ -201,26 +198,26 @@ func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (p
 		return nil, err
 	}
 	defer releaseTable(t, file)
-	searchKeys := func(pages []int64, keys []uint64, buffer []byte) (_ []int64, err error) {
+	searchKeys := func(matches []pair, keys []uint64, buffer []byte) (_ []pair, err error) {
 		for index := 0; index < len(keys) && err == nil; index++ {
-			pages, err = t.findPages(pages, file, keys[index], buffer)
+			matches, err = t.findPairs(matches, file, keys[index], buffer)
 		}
-		return pages, cmp.Or(err, ctx.Err())
+		return matches, cmp.Or(err, ctx.Err())
 	}
 	buffer := make([]byte, lookupBlockCount*blockSize+wordPadding)
 	for count, isCached := probeKeyCount, true; isCached && len(keys) > 0; count = min(2*count, 64) {
 		chunk, start := keys[:min(count, len(keys))], time.Now()
-		if pages, err = searchKeys(pages, chunk, buffer); err != nil {
+		if matches, err = searchKeys(matches, chunk, buffer); err != nil {
 			return nil, err
 		}
 		keys, isCached = keys[len(chunk):], time.Since(start) < time.Duration(len(chunk))*minDiskReadTime
 	}
 	if len(keys) == 0 {
-		return pages, nil
+		return matches, nil
 	}
 	var readers errgroup.Group
 	chunks := slices.Collect(slices.Chunk(keys, (len(keys)-1)/maxDiskReaders+1))
-	results := make([][]int64, len(chunks))
+	results := make([][]pair, len(chunks))
 	for index, chunk := range chunks {
 		readers.Go(func() (err error) {
 			results[index], err = searchKeys(nil, chunk, make([]byte, len(buffer)))
@@ -228,42 +225,58 @@ func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (p
 		})
 	}
 	err = readers.Wait()
-	return append(pages, slices.Concat(results...)...), err
+	return append(matches, slices.Concat(results...)...), err
 }
 
-// searchPages reads each of v.pages once, and compares its entries with probes.
+// searchPages reads each page of v.matches once, and compares its entries with probes. A page without a key that the tables
+// have for it is an error, never a miss.
 func (v *logView) searchPages(ctx context.Context, found *Candidates, probes []referencelog.Entry) (err error) {
-	if len(v.pages) == 0 {
+	if len(v.matches) == 0 {
 		return nil
 	}
-	const filterBits = 1 << 15
-	var filter [filterBits / 64]uint64
-	probesByFingerprint := make(map[uint64][]referencelog.Entry, len(probes))
+	probesByKey := make(map[uint64][]referencelog.Entry, len(probes))
 	for _, probe := range probes {
-		filter[probe.Fingerprint%filterBits/64] |= 1 << (probe.Fingerprint % 64)
-		probesByFingerprint[probe.Fingerprint] = append(probesByFingerprint[probe.Fingerprint], probe)
+		probesByKey[getKey(&probe)] = append(probesByKey[getKey(&probe)], probe)
 	}
+	// filter has a bit for each key of the current page, and unseenKeys those that no entry has had yet.
+	const filterBits = 1 << 12
+	var filter [filterBits / 64]uint64
+	unseenKeys := map[uint64]struct{}{}
 	var buffer []byte
 	var entries []referencelog.Entry
 	searchFragment := func(fragment referencelog.Fragment) {
 		entries = fragment.AppendEntries(entries[:0])
 		for _, entry := range entries {
-			if filter[entry.Fingerprint%filterBits/64]>>(entry.Fingerprint%64)&1 == 0 || entry.IsEnd() != found.isForEnds {
-				continue
-			}
-			for _, probe := range probesByFingerprint[entry.Fingerprint] {
-				isSpellingEqual := entry.Spelling == probe.Spelling
-				if isSpellingEqual || (entry.Terms == probe.Terms && found.queries[probe.Index].Terms != 0) {
-					found.addCandidate(int(probe.Index), candidate{types.Position{Height: fragment.Height, Index: entry.GetIndex()}, isSpellingEqual})
-				}
+			if key := getKey(&entry); filter[key%filterBits/64]>>(key%64)&1 != 0 {
+				delete(unseenKeys, key)
+				found.compareEntry(entry, fragment.Height, probesByKey[key])
 			}
 		}
 	}
-	slices.Sort(v.pages)
-	for _, page := range slices.Compact(v.pages) {
+	slices.SortFunc(v.matches, func(left, right pair) int { return cmp.Compare(left.page, right.page) })
+	for index, match := range v.matches {
+		filter[match.key%filterBits/64] |= 1 << (match.key % 64)
+		if unseenKeys[match.key] = struct{}{}; index+1 < len(v.matches) && v.matches[index+1].page == match.page {
+			continue
+		}
+		page := int64(match.page)
 		if buffer, err = v.log.readPages(buffer, pageRange{page, page + 1}, v.head.Digest, searchFragment); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
+		if clear(filter[:]); len(unseenKeys) > 0 {
+			return errForeignPages
+		}
 	}
 	return nil
+}
+
+// compareEntry adds entry, which is of height, as a candidate for each of probes that it matches.
+func (c *Candidates) compareEntry(entry referencelog.Entry, height types.Height, probes []referencelog.Entry) {
+	for _, probe := range probes {
+		isSpellingEqual := entry.Spelling == probe.Spelling
+		if entry.Fingerprint == probe.Fingerprint && entry.IsEnd() == c.isForEnds &&
+			(isSpellingEqual || (entry.Terms == probe.Terms && c.queries[probe.Index].Terms != 0)) {
+			c.addCandidate(int(probe.Index), candidate{types.Position{Height: height, Index: entry.GetIndex()}, isSpellingEqual})
+		}
+	}
 }

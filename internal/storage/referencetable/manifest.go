@@ -24,7 +24,7 @@ import (
 const (
 	manifestName    = "manifest"
 	lockName        = "LOCK"
-	manifestVersion = 1
+	manifestVersion = 2
 	checksumSize    = 4
 	// unreadableTimeout is how long the disk must fail to read the manifest before all logs are built again.
 	unreadableTimeout = 30 * time.Second
@@ -47,7 +47,7 @@ func (s *logState) appendTo(buffer []byte) []byte {
 		for _, field := range []int64{int64(t.number), t.pages.first, t.pages.end, t.pairCount, t.blockCount} {
 			buffer = binary.BigEndian.AppendUint64(buffer, uint64(field))
 		}
-		return buffer
+		return append(buffer, t.startHash[:]...)
 	})
 }
 
@@ -56,8 +56,8 @@ func readLogState(reader *codec.Reader) (s logState) {
 		s.gap = &gap{end: referencelog.ReadDigest(reader), target: readCursor(reader)}
 	}
 	s.tables = codec.ReadList(reader, math.MaxInt32, func(reader *codec.Reader) *table {
-		t := newTable(reader.ReadUint64(), pageRange{int64(reader.ReadUint64()), int64(reader.ReadUint64())}, max(int64(reader.ReadUint64()), 1))
-		t.blockCount, t.isSynced = int64(reader.ReadUint64()), true
+		t := newTable(reader.ReadUint64(), pageRange{int64(reader.ReadUint64()), int64(reader.ReadUint64())}, types.Hash{}, int64(reader.ReadUint64()))
+		t.blockCount, t.startHash, t.isSynced = int64(reader.ReadUint64()), types.ReadHash(reader), true
 		return t
 	})
 	return s
@@ -171,7 +171,6 @@ func (t *Tables) loadManifest() error {
 	for _, log := range logs {
 		for _, stored := range log.tables {
 			t.files.keepOpen(stored)
-			t.files.lastTableNumber.Store(max(t.files.lastTableNumber.Load(), stored.number))
 		}
 		if log.id.IsLegacy {
 			t.verifyLegacyLog(log)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -161,7 +162,8 @@ func (d *directory) writeMergedTable(ctx context.Context, inputs []*table, hasFi
 			root.sources[side] = background
 		}
 	}
-	return d.createTable(ctx, pageRange{inputs[0].pages.first, inputs[len(inputs)-1].pages.end}, sumPairs(inputs), source, hasFilter)
+	pages := pageRange{inputs[0].pages.first, inputs[len(inputs)-1].pages.end}
+	return d.createTable(ctx, newTable(rand.Uint64(), pages, inputs[0].startHash, sumPairs(inputs)), source, hasFilter)
 }
 
 // backgroundSource reads a source ahead on a goroutine of its own.

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -22,12 +24,14 @@ var slotMultiplier = rand.Uint64() | 1
 // in which a slot is zero or a packed pair whose page offset counts from 1.
 type recentSet struct {
 	firstPage int64
+	// startHash is the chain hash before firstPage.
+	startHash types.Hash
 	slots     []uint64
 	count     int
 }
 
-func newRecentSet(firstPage int64) *recentSet {
-	return &recentSet{firstPage: firstPage, slots: make([]uint64, minSlotCount)}
+func newRecentSet(firstPage int64, startHash types.Hash) *recentSet {
+	return &recentSet{firstPage: firstPage, startHash: startHash, slots: make([]uint64, minSlotCount)}
 }
 
 func (s *recentSet) getHomeSlot(key uint64) uint64 {
@@ -65,20 +69,20 @@ func (s *recentSet) insertValue(value uint64) {
 	}
 }
 
-// findPages returns the pages that have any of keys.
-func (s *recentSet) findPages(keys []uint64) (pages []int64) {
+// findPairs returns the pairs with any of keys.
+func (s *recentSet) findPairs(keys []uint64) (matches []pair) {
 	mask := uint64(len(s.slots) - 1)
 	for run := range slices.Chunk(keys, prefetchCount) {
 		s.prefetchSlots(run, 0)
 		for _, key := range run {
 			for slot := s.getHomeSlot(key); s.slots[slot] != 0; slot = (slot + 1) & mask {
 				if value := s.slots[slot]; value>>pageOffsetBits == key {
-					pages = append(pages, s.firstPage+int64(value&pageOffsetMask)-1)
+					matches = append(matches, pair{key: key, page: uint64(s.firstPage) + value&pageOffsetMask - 1})
 				}
 			}
 		}
 	}
-	return pages
+	return matches
 }
 
 // prefetchSlots loads the home slot of each value>>keyShift. No branch depends on a slot, so the cache misses overlap.

@@ -12,17 +12,20 @@ import (
 // maxMediaErrors among the neighbours of a page mean that the disk has failed, and not that page.
 const maxMediaErrors = 64
 
-// repairLog reads again what has failed in log. It turns a lost page into a gap, and drops a damaged table, whose pages
-// are then indexed again. It reports whether it has changed the log.
+// repairLog reads again what has failed in log. It turns a lost page into a gap, drops a damaged table, whose pages
+// are then indexed again, and empties a log with foreign pages. It reports whether it has changed the log.
 func (t *Tables) repairLog(log *firmLog) (isChanged bool, err error) {
 	isSuspect := func(suspect *table) bool { return suspect.suspectBlock.Load() != 0 }
-	if log.suspectPage.Load() == 0 && !slices.ContainsFunc(log.getState().tables, isSuspect) {
+	if log.suspectPage.Load() == 0 && log.foreignResetCount.Load() == 0 && !slices.ContainsFunc(log.getState().tables, isSuspect) {
 		return false, nil
 	}
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
 	var damage error
-	if index := slices.IndexFunc(log.tables, isSuspect); index >= 0 {
+	if log.foreignResetCount.Swap(0) == int64(log.resetCount)+1 {
+		damage = errForeignPages
+		log.clearState()
+	} else if index := slices.IndexFunc(log.tables, isSuspect); index >= 0 {
 		damage, err = log.dropTableIfDamaged(log.tables[index])
 	} else if page := log.suspectPage.Load() - 1; page >= 0 {
 		if damage, err = log.dropPageIfDamaged(page); err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // A table maps keys to the pages of a log that have an entry with that key. It is a sequence of blocks in the order of the keys.
@@ -54,8 +55,11 @@ func (r pageRange) getCount() int64 { return r.end - r.first }
 
 // table is an immutable file that indexes pages.
 type table struct {
-	number                uint64
-	pages                 pageRange
+	// number is random, so that the checksums of no other table pass.
+	number uint64
+	pages  pageRange
+	// startHash is the chain hash before pages, against which the pages below are checked.
+	startHash             types.Hash
 	pairCount, blockCount int64
 	// newTable derives these.
 	lowBits, fieldBits uint
@@ -73,24 +77,25 @@ type table struct {
 	suspectBlock atomic.Int64
 }
 
-func newTable(number uint64, pages pageRange, pairCount int64) *table {
-	t := &table{number: number, pages: pages, pairCount: pairCount, lowBits: uint(bits.Len64(1<<keyBits/uint64(pairCount)|1) - 1)}
+func newTable(number uint64, pages pageRange, startHash types.Hash, pairCount int64) *table {
+	pairCount = max(pairCount, 1)
+	t := &table{number: number, pages: pages, startHash: startHash, pairCount: pairCount, lowBits: uint(bits.Len64(1<<keyBits/uint64(pairCount)|1) - 1)}
 	t.fieldBits = t.lowBits + uint(bits.Len64(uint64(pages.getCount()-1)))
 	bitCount := uint64(pairCount)*uint64(t.fieldBits+1) + 1<<(keyBits-t.lowBits)
 	t.homeBlockCount = bitCount*100/loadPercent/uint64(blockBodyBits-t.fieldBits/2) + 1
 	return t
 }
 
-func (t *table) getFileName() string { return fmt.Sprintf("%d.table", t.number) }
+func (t *table) getFileName() string { return fmt.Sprintf("%016x.table", t.number) }
 
 func (t *table) getHomeBlock(key uint64) int64 {
 	block, _ := bits.Mul64(key<<(64-keyBits), t.homeBlockCount)
 	return int64(block)
 }
 
-// computeChecksum also covers the location, so that it detects a misdirected write.
+// computeChecksum also covers the location, so that it detects a misdirected write and another file.
 func (t *table) computeChecksum(blockNumber int64, block []byte) uint32 {
-	location := (t.number<<32 ^ uint64(blockNumber)) * 0x9e3779b97f4a7c15
+	location := (t.number + uint64(blockNumber)) * 0x9e3779b97f4a7c15
 	return crc32.Update(uint32(location>>32), crcTable, block[4:blockSize])
 }
 
@@ -131,29 +136,29 @@ func (t *table) getPair(b *block, index, bitIndex int) pair {
 	return pair{key: (b.firstHigh+uint64(bitIndex-index))<<lowBits | field&(1<<lowBits-1), page: field>>lowBits + uint64(t.pages.first)}
 }
 
-// findPages appends the pages that have key. buffer has room for lookupBlockCount blocks and wordPadding.
-func (t *table) findPages(pages []int64, file vfs.File, key uint64, buffer []byte) ([]int64, error) {
+// findPairs appends the pairs with key. buffer has room for lookupBlockCount blocks and wordPadding.
+func (t *table) findPairs(matches []pair, file vfs.File, key uint64, buffer []byte) ([]pair, error) {
 	for blockNumber := t.getHomeBlock(key); blockNumber < t.blockCount; {
 		count, err := t.readBlocks(file, blockNumber, buffer)
 		if err != nil {
-			return pages, err
+			return matches, err
 		}
 		for index := range count {
 			decoded, err := t.decodeBlock(blockNumber, buffer[index*blockSize:])
 			if err != nil {
-				return pages, err
+				return matches, err
 			}
 			var hasGreaterKey bool
-			if pages, hasGreaterKey = t.searchBlock(pages, &decoded, key); hasGreaterKey || !decoded.isSpilled {
-				return pages, nil
+			if matches, hasGreaterKey = t.searchBlock(matches, &decoded, key); hasGreaterKey || !decoded.isSpilled {
+				return matches, nil
 			}
 			blockNumber++
 		}
 	}
-	return pages, nil
+	return matches, nil
 }
 
-func (t *table) searchBlock(pages []int64, b *block, key uint64) (_ []int64, hasGreaterKey bool) {
+func (t *table) searchBlock(matches []pair, b *block, key uint64) (_ []pair, hasGreaterKey bool) {
 	highOffset := int64(key>>t.lowBits) - int64(b.firstHigh)
 	for index, wordStart := 0, 0; index < b.pairCount; wordStart += 64 {
 		word := binary.LittleEndian.Uint64(b.bitmap[wordStart/8:])
@@ -168,13 +173,13 @@ func (t *table) searchBlock(pages []int64, b *block, key uint64) (_ []int64, has
 				continue
 			}
 			if found := t.getPair(b, index, bitIndex); found.key > key {
-				return pages, true
+				return matches, true
 			} else if found.key == key {
-				pages = append(pages, int64(found.page))
+				matches = append(matches, found)
 			}
 		}
 	}
-	return pages, false
+	return matches, false
 }
 
 // pairSource yields pairs in the order of their keys.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
@@ -33,14 +34,17 @@ func TestMergedTablesEqualAMapForSkewedKeys(t *testing.T) {
 			}
 			buffers.sortPairs()
 			source := &packedSource{packedPairs: buffers.packedPairs, firstPage: uint64(firstPage)}
-			tables, firstPage = append(tables, chaintest.Must(files.createTable(t.Context(), pages, int64(len(source.packedPairs)), source, false))), pages.end
+			tables, firstPage = append(tables, chaintest.Must(files.createTable(t.Context(), newTable(random.Uint64(), pages, types.Hash{}, int64(len(source.packedPairs))), source, false))), pages.end
 		}
 		merged := chaintest.Must(files.writeMergedTable(t.Context(), tables, true, nil))
 		if name != "uniform" {
 			merged.filter.Store(new(merged.getFilter().halveFilter(merged.pairCount)))
 		}
 		for key, pages := range expected {
-			actual := chaintest.Must(files.searchTable(t.Context(), merged, []uint64{key}))
+			var actual []int64
+			for _, match := range chaintest.Must(files.searchTable(t.Context(), merged, []uint64{key})) {
+				actual = append(actual, int64(match.page))
+			}
 			slices.Sort(pages)
 			if slices.Sort(actual); !slices.Equal(actual, slices.Compact(pages)) {
 				t.Fatalf("%s: key %x has %d pages, expected %d", name, key, len(actual), len(pages))
@@ -98,7 +102,7 @@ func TestMergeOfManyTablesFailsAtADamagedBlock(t *testing.T) {
 		for key := range uint64(1 << 16) {
 			source.packedPairs = append(source.packedPairs, key<<48)
 		}
-		tables = append(tables, chaintest.Must(files.createTable(t.Context(), pageRange{page, page + 1}, 1<<16, source, false)))
+		tables = append(tables, chaintest.Must(files.createTable(t.Context(), newTable(uint64(page), pageRange{page, page + 1}, types.Hash{}, 1<<16), source, false)))
 	}
 	requireNoError(t, disk.CorruptByte(files.getPath(tables[5].getFileName()), 200*blockSize))
 	if _, err := files.writeMergedTable(t.Context(), tables, false, nil); !errors.Is(err, errDamaged) || len(disk.ListFiles()) != len(tables) {
