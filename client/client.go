@@ -60,6 +60,7 @@ type Client struct {
 	feedStallCount atomic.Int64
 
 	feedPages, statementPages pageSizer
+	feedPrefetcher            feedPrefetcher
 	followers                 followerFinder
 }
 

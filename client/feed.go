@@ -121,7 +121,13 @@ func (p *FeedPage) isShort(cursor types.Position, pages []answer[*FeedPage]) boo
 }
 
 func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.ReadFeedRequest) (*FeedPage, error) {
-	response, err := callAuthorized(ctx, c, n, n.Query.ReadFeed, message)
+	call := func(ctx context.Context, message *zuvarov1.ReadFeedRequest) (*zuvarov1.ReadFeedResponse, error) {
+		return callAuthorized(ctx, c, n, n.Query.ReadFeed, message)
+	}
+	if n.isOwnedBy(c.selectOwnFirm(message.GetFirm())) { // Only an own node's page always gives the next cursor.
+		call = c.feedPrefetcher.wrapCall(c.lifetime, n, call)
+	}
+	response, err := call(ctx, message)
 	if err != nil {
 		// No feed is ever absent, and a single node must not end the read with ErrNotFound.
 		if converted := n.convertError(err); errors.Is(converted, ErrNotFound) {
