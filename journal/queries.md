@@ -1,7 +1,8 @@
 # Statements, past balances and the feed
 
 **Problem.** A statement needs one account's entries among up to 1.3 billion transfers a day, and its
-balance at any height. None of this may slow the validators.
+balance at any height. None of this may slow the validators. [statement-lists.md](statement-lists.md) replaced the index below, and
+[feed-throughput.md](feed-throughput.md) the proofs of the feed.
 
 All figures are from a shared 32-core AMD EPYC with a load average of 15 to 65. The cluster figures use
 `zuvaro bench run` with 8 validators of 8 firms, a million accounts and 15,000 transfers/s for 20 s.
