@@ -53,7 +53,7 @@ A row now comes from its block. The same data directory of 1.2 million transfers
 
 | | 0.4.0 | Lists |
 |---|---|---|
-| Statement of 79 entries, in about 50 blocks | 0.04 s | 0.31 s |
+| Statement of 79 entries | 0.04 s | 0.31 s |
 | Statement of 2,009 entries | 0.06 s | 0.60 s |
 | Statement of 40,374 entries | 0.43 s | 0.90 s |
 | Past balance | 0.04 s | 0.04 s |
