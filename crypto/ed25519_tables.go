@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ed25519table"
 )
@@ -19,6 +20,8 @@ const (
 	maxRegisteredKeyCount = 1 << 17
 	// The use counts are scaled down to a sum of about 2^recentUseBits, so that old uses stop counting.
 	recentUseBits = 20
+	// buildPause leaves most of a core to other work while all tables are built.
+	buildPause = 1500 * time.Microsecond
 )
 
 // keyRegistry holds the tables of the most used registered keys. A table changes the cost of a verification, never its result.
@@ -51,6 +54,23 @@ func newKeyRegistry(path *ed25519table.Path, maxTableCount int) *keyRegistry {
 // VerifyEd25519Batch several times faster, with the same results. The tables take at most 54 MiB and are built in the
 // background. Pass all current keys, and none that a stranger can choose. See journal/key-tables.md.
 func RegisterEd25519Keys(keys []Ed25519PublicKey) { registry.registerKeys(keys) }
+
+// BuildEd25519Tables builds the tables of the registered keys before their first use, as far as the limit allows, so that the
+// first load does not pay for them. It pauses after each key, and takes about 0.1 s, plus 2 ms for each key.
+func BuildEd25519Tables() { registry.buildAllTables() }
+
+func (r *keyRegistry) buildAllTables() {
+	remainingCount := r.maxTableCount
+	for key, registered := range *r.keys.Load() {
+		if remainingCount--; remainingCount < 0 {
+			return
+		}
+		if registered.isBuilding.CompareAndSwap(false, true) {
+			r.buildTable(key, registered)
+		}
+		time.Sleep(buildPause)
+	}
+}
 
 func (r *keyRegistry) registerKeys(keys []Ed25519PublicKey) {
 	r.registerMutex.Lock()

@@ -68,6 +68,21 @@ func TestOnlyTheMostUsedRegisteredKeysHaveTables(t *testing.T) {
 	})
 }
 
+func TestTablesThatAreBuiltAheadStayWithinTheLimitAndYieldToUsedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, keys := newKeyRegistry(ed25519table.GetFastestPath(), 2), listKeys(newValidChecks(5, 5))
+		r.registerKeys(keys[:4])
+		r.buildAllTables()
+		if tableIndexes := useKeys(r, keys, nil, 0); len(tableIndexes) != 2 {
+			t.Fatalf("keys %v have tables, expected 2 keys", tableIndexes)
+		}
+		r.registerKeys(keys)
+		if tableIndexes := useKeys(r, keys, keys[4:], usesPerBuild); len(tableIndexes) != 2 || tableIndexes[1] != 4 {
+			t.Errorf("keys %v have tables, expected 2 keys with key 4", tableIndexes)
+		}
+	})
+}
+
 func TestVerdictsDoNotChangeWhileTablesAreBuiltAndDropped(t *testing.T) {
 	r, checks := newKeyRegistry(ed25519table.GetFastestPath(), 2), newValidChecks(160, 4)
 	checks[5].Message, checks[150].Key = nil, Ed25519PublicKey{2}

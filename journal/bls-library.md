@@ -42,3 +42,5 @@ blst remains in one test, `TestBLSAcceptsAndReturnsTheSameBytesAsBlst`, because 
 
 **Wrong guess:** that a constant-time library in pure Go would be at most half slower than blst. Its hash to the curve and its
 multiplication were each far slower than gnark-crypto's, and passing it a point costs a subgroup check of 170 µs.
+
+**What it costs elsewhere.** The race detector instruments Go and not C, so the short tests of package `verify` went from 48 to 66 s of CPU under it.

@@ -39,7 +39,8 @@ candidates follow from `(x, y) -> (i*y, i*x)`, and the other four from one addit
 
 **Which keys.** A state registers its firm, auditor and node keys, in one registry for the process, so no call site changed. A key gets its table on its 16th use,
 in the background and one at a time; until then it takes the weighted sum. A table takes 0.4 ms, and the base point's 62 ms. At most 1,024 exist, and a key displaces
-the least used one only with twice its recent uses. Memory grew by 18 MiB with 240 busy keys, and by 56 MiB with 1,240.
+the least used one only with twice its recent uses. At first that was the only trigger, and the first loaded block paid for all builds: 250 ms in one run of the SDK.
+So a node now also builds the tables when it starts, with a pause after each. Memory grew by 18 MiB with 240 busy keys, and by 56 MiB with 1,240.
 
 ## Results
 
@@ -53,7 +54,7 @@ Microseconds a signature with 240 keys, lowest of 12 runs of `go test ./crypto -
 | **Tables, AVX2** | 13 | 12 | 5.9 | 5.4 | 5.3 | 5.4 | 6.1 |
 | **Tables, IFMA** | 12 | 8.8 | 3.0 | 2.5 | 2.5 | 2.5 | 3.5 |
 
-The IFMA row includes [SHA-512 on 8 lanes](multi-buffer-hashing.md), which saves 0.4 µs. So does the AVX2 row on this machine; a processor without AVX-512 pays that.
+The IFMA row includes [SHA-512 on 8 lanes](multi-buffer-hashing.md), which saves 0.4 µs. So does the AVX2 row on this machine. Under `GODEBUG=cpu.avx512f=off`, a later series gave 14, 11, 5.7, 5.4, 5.3, 5.3 and 6.2, so that is within the noise.
 
 **On a cluster.** 8 validators with `GOMAXPROCS=1` and the load generator shared two cores: 3,000 transfers a second for 20 s, one row a signature, three alternating
 runs, all of which passed the model check. The builds differ only in whether keys are registered. "Without AVX-512" is `GODEBUG=cpu.avx512f=off`.
@@ -68,6 +69,11 @@ runs, all of which passed the model check. The builds differ only in whether key
 These are nearly twice the lowest microbenchmark: the host was busy, the caches were shared by nine processes, and entry nodes verify small calls.
 A fifth of the AVX2 kernel waited in its prefetch instructions, which points to TLB misses. With the base point's table in huge pages, a further series gave
 10.2, 9.8 and 10.8 µs against 10.9, 10.5 and 11.5. The microbenchmark showed no difference. At 10 µs, 30,000 signatures a second take 0.3 cores.
+
+On a later commit, with the reference tables too, everything took 40, 36 and 34 µs, and 43, 39 and 35 without AVX-512. Between those runs, 0.4.0 could not hold the rate on the two cores, so it needs
+over 74 µs: two of its runs left rows unanswered, and the third had a p99 of 59 s. Each of these 8 validators is the entry node for an eighth of the rows, and a height's fixed cost is about 4 µs of a transfer.
+
+`zuvaro archive verify` of 169,422 such transfers, whose calls are large, took 3.0, 2.9 and 2.7 s of user time without tables; 2.1, 2.0 and 1.9 s with IFMA; and 2.6, 2.7 and 2.3 s with AVX2.
 
 **Roofline.** A signature is 392 field multiplications of 50 IFMA instructions, on 8 lanes and one port: 2,450 cycles, or about 0.95 µs. The kernels take
 about 1.3 µs. The other half is Go: the digits, the reduction of `k`, the inversion and the comparison, at 0.1 to 0.3 µs each. Moving those into lanes

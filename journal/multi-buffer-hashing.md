@@ -39,3 +39,15 @@ The kernel is at its limit, and only fewer blocks can gain more.
 
 **Wrong guess:** that five busy lanes would match the SHA extension. Five messages of 4 KiB took 4,844 ns each against 3,121, so the threshold is seven, at which
 short messages gain and long ones lose a tenth. For nodes it is eight.
+
+## On a cluster
+
+4 validators and the load generator on two cores, at 25,000 transfers a second for 20 s and up to 50 rows a signature. Three alternating runs at a load average of 50 to 80,
+all of which passed the model check. The builds differ only in whether these kernels are used.
+
+| Microseconds a transfer on a validator | Nodes and messages, from the profiles | Everything, from the process |
+|---|---|---|
+| gohashtree and the standard library | 1.03, 1.10, 1.12 | 7.8, 6.7, 6.9 |
+| **AVX-512** | 0.42, 0.48, 0.73 | 6.0, 6.4, 5.9 |
+
+So the slowdown of the first option does not recur.

@@ -238,7 +238,9 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	}
 	replicaConfig.Network = transport.AddQuorumDelay(replicaConfig.Network, n.prober.GetQuorumDelay)
 	replicaConfig.Scheme = countingScheme{Scheme: replicaConfig.Scheme, checkCount: n.metrics.signatureChecks}
-	n.replica, err = replica.Open(replicaConfig)
+	if n.replica, err = replica.Open(replicaConfig); err == nil {
+		go crypto.BuildEd25519Tables() // It ends by itself within seconds.
+	}
 	return err
 }
 

@@ -5,6 +5,7 @@ package proofchain
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	corechain "github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -42,8 +43,15 @@ func GetValidatorSeed(name string) crypto.Seed {
 	return crypto.Seed(deriveHash("consensus key of "+name, 0))
 }
 
+// validatorKeys maps a name to its key, whose derivation costs about as much as a signature.
+var validatorKeys sync.Map
+
 func deriveValidatorKey(name string) *crypto.BLSPrivateKey {
-	return crypto.NewBLSPrivateKey(GetValidatorSeed(name))
+	key, isDerived := validatorKeys.Load(name)
+	if !isDerived {
+		key, _ = validatorKeys.LoadOrStore(name, crypto.NewBLSPrivateKey(GetValidatorSeed(name)))
+	}
+	return key.(*crypto.BLSPrivateKey)
 }
 
 // NewValidator returns the registered validator with number.
