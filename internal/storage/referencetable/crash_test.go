@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -190,5 +191,23 @@ func TestIntactFileOfAnotherHistoryIsNeverAMiss(t *testing.T) {
 		if c.requireRepair(disk, nil).GetDamageCount() == 0 {
 			t.Errorf("the replacements %v were not found", replacements)
 		}
+	}
+}
+
+func TestForeignPagesAreFoundWhereverTheyStart(t *testing.T) {
+	files := &directory{fileSystem: crashfs.New(), path: testDirectory, segmentSize: 1 << 30, unsyncedNames: map[string]struct{}{}}
+	requireNoError(t, files.fileSystem.CreateDirectory(testDirectory))
+	log, entries := &firmLog{files: files, name: "0"}, make([]referencelog.Entry, 30_000)
+	own, digest := referencelog.Digest{}.AppendEntries(nil, firstLog, 1, entries)
+	foreign, _ := referencelog.Digest{}.AppendEntries(nil, firstLog, 2, entries)
+	pages := pageRange{0, digest.Length/pageSize + 1}
+	for pageCount := range pages.end + 1 {
+		requireNoError(t, errors.Join(files.writeLog("0", 0, own), files.writeLog("0", 0, foreign[:min(pageCount*pageSize, digest.Length)])))
+		if _, _, err := log.readPairs(nil, pages, digest, digest.Hash); isContentLost(err) != (pageCount > 0) {
+			t.Errorf("the error with %d foreign pages of %d is %v", pageCount, pages.end, err)
+		}
+	}
+	if _, err := log.readPages(nil, pages, digest, skipFragment); !isContentLost(err) {
+		t.Errorf("the error for a foreign open page is %v", err)
 	}
 }

@@ -99,10 +99,43 @@ func TestBlocksAndShardsFillOneGapFromBothEnds(t *testing.T) {
 	}
 }
 
+func TestImportedPagesAreCoveredOnlyOnceTheyAreIndexed(t *testing.T) {
+	c, source := newDamageFixture(t)
+	tables := chaintest.Must(c.openWipedTables(crashfs.New()))
+	chaintest.Must(importLastPages(tables.Tables, source.Tables, 100))
+	chaintest.Must(tables.catchUp(t.Context()))
+	stepCount := 0
+	for ; c.compareAnswers(tables.Tables) < c.getHeight(); stepCount++ {
+		if !chaintest.Must(tables.runIndexing(t.Context(), new(sortBuffers))) {
+			t.Fatal("the imported pages are not indexed")
+		}
+	}
+	if stepCount < 2 {
+		t.Errorf("coverage came after %d tables, expected several", stepCount)
+	}
+}
+
+func TestImportDiscardsAHeadOfAnotherBranch(t *testing.T) {
+	c, source := newDamageFixture(t)
+	lost, disk := newTestChain(t, types.Protocol4), crashfs.New()
+	lost.rowPrefix = "wor-"
+	lost.commitHeights(3, 1500)
+	requireNoError(t, lost.openCompleteTables(disk).saveManifest())
+	tables := chaintest.Must(c.openWipedTables(disk.Clone()))
+	if _, err := importLastPages(tables.Tables, source.Tables, 100); !errors.Is(err, errOtherBranch) {
+		t.Errorf("error = %v, expected %v", err, errOtherBranch)
+	}
+	requireNoError(t, errors.Join(tables.runSteps(), tables.importAll(source.Tables)))
+	c.requireComplete(tables)
+}
+
 func newUpgradedChain(t *testing.T) *testChain {
 	c := newTestChain(t, types.Protocol1)
 	c.commitHeights(5, 900)
 	c.addResults(c.UpgradeToProtocol3(c.state)...)
+	for range maxFollowLag { // The follower leaves so long a log to the background.
+		c.commitBatches()
+	}
 	c.commitHeights(5, 900)
 	c.addResults(c.UpgradeToProtocol4(c.state)...)
 	c.commitHeights(6, 100)
@@ -174,14 +207,20 @@ func TestFormerIndexCoversEveryHeightUntilTheConversionIsDurable(t *testing.T) {
 		config.FormerIndex = former
 		tables := chaintest.Must(openSteppedTables(config))
 		tables.skipsRebuild = true
-		for !former.isRemoved {
+		roundCount := 0
+		for ; !former.isRemoved; roundCount++ {
 			if requireNoError(t, errors.Join(tables.runSteps(), tables.saveProgress())); c.compareAnswers(tables.Tables) != c.getHeight() {
 				t.Fatalf("coverage is %d during the conversion, expected %d", tables.GetLowestCoverage(), c.getHeight())
 			}
 			if _, isConverted := tables.GetLegacyDigest(0); former.isRemoved != isConverted {
 				t.Fatalf("the former index is removed: %t, expected %t", former.isRemoved, isConverted)
 			}
-			chaintest.Must(tables.runRebuild(t.Context(), new(appendBuffers)))
+			for range maxFollowLag / 4 {
+				chaintest.Must(tables.runRebuild(t.Context(), new(appendBuffers)))
+			}
+		}
+		if roundCount < 2 {
+			t.Fatal("the former index never had to answer")
 		}
 		restarted := chaintest.Must(c.openWipedTables(tables.disk.CrashLosingUnsynced()))
 		c.requireComplete(restarted)
