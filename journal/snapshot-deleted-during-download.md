@@ -16,8 +16,10 @@ from one source, a fifth at 3 Mbit/s installed no snapshot in 60 s (two runs); w
 
 **Cost.** Four removed snapshots can take disk space, and further ones up to a fifth of what would be free without them.
 
-**Open.** On a disk without that space, four such peers still make a slow download fail. Without a limit, peers could fill the disk. An eviction would end honest slow downloads, which look the same.
+**Fourth fix.** On a disk without that space, four such peers still made a slow download fail. No rule for evicting helps, because an honest slow download looks like a faulty one.
+The wrong assumption was that the source must offer its latest snapshot. When it cannot keep that one open, it now offers the newest that is open already, and holds a lease of its own on it.
+Peers then only decide which snapshot is offered. So that they cannot keep the offer old, the oldest open snapshot is closed once the newest has been open for an hour.
+A download thus has at least an hour, and the offer is at most an hour older than usual. A node takes the most recent of six offers, so one such source does not matter.
 
-**Tests.** `TestDownloadOutlastsTheRemovalOfItsSnapshot`, `TestRetainedSnapshotsAreBoundedInNumberAndTime`, `TestOnePeerCannotExhaustTheRetainedSnapshots`,
-`TestSnapshotStaysOpenUntilItsLastClientRequestsAnother`, `TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace`.
-`TestSeveralPeersCannotExhaustTheRetainedSnapshots`, whose source has no available space, is expected to fail.
+**Tests.** `TestDownloadOutlastsTheRemovalOfItsSnapshot`, `TestRetainedSnapshotsAreBoundedInNumberAndTime`, `TestSnapshotStaysOpenUntilItsLastClientRequestsAnother`,
+`TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace`, `TestPeersCannotEndTheDownloadOfAnOfferedSnapshot`, `TestPeersCannotKeepTheOfferOldForEver`. The fourth fix was not run on real processes.
