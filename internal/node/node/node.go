@@ -225,7 +225,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		availableBytes, _ := getDiskSpace(settings.DataDirectory)
 		return availableBytes
 	}
-	replicaConfig.Sync.GetSpareShare, replicaConfig.Sync.GetPrunableHeight = n.spareCapacity.getShare, n.getPrunableHeight
+	replicaConfig.Sync.GetSpareShare, replicaConfig.Sync.GetPrunableHeight = n.spareCapacity.useShare, n.getPrunableHeight
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey, replicaConfig.MarkPath = n.home.ValidatorKey, settings.SignerMarkFile
 	}
