@@ -9,7 +9,7 @@ import (
 type counters struct {
 	publishedParts, pushedParts, pulledParts, servedParts       atomic.Uint64
 	relayedMessages, requests, invalidMessages, droppedMessages atomic.Uint64
-	droppedBundles, refusedAnswers                              atomic.Uint64
+	droppedBundles, refusedAnswers, slowClaims                  atomic.Uint64
 }
 
 var (
@@ -36,5 +36,6 @@ func (s *Service) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(messagesMetric, &s.counters.invalidMessages, "invalid")
 	emitCounter(messagesMetric, &s.counters.droppedMessages, "dropped")
 	emitCounter(messagesMetric, &s.counters.droppedBundles, "batch_dropped")
+	emitCounter(messagesMetric, &s.counters.slowClaims, "slow_uplink")
 	emitCounter(messagesMetric, &s.counters.refusedAnswers, "answer_refused")
 }

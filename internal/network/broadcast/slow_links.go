@@ -20,6 +20,7 @@ func (s *Service) ReportSlowUplink() {
 }
 
 func (s *Service) markTreeSlow(tree overlay.Tree) {
+	s.counters.slowClaims.Add(1)
 	s.trees[tree].slowUntil = s.getNow() + limits.SlowLinkPeriod
 	s.slowUntil.Store(int64(s.trees[tree].slowUntil))
 }

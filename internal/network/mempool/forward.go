@@ -148,7 +148,7 @@ func (m *Mempool) forwardBundles() {
 	topology := m.config.Overlay.GetTopology()
 	var freeTrees overlay.TreeSet
 	for tree, roots := range topology.Roots {
-		if m.getUplinkQueueTime(roots, transport.Mempool) < busyQueueTime {
+		if !m.isUplinkBusy(roots, transport.Mempool) {
 			freeTrees.Add(overlay.Tree(tree))
 		}
 	}

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
@@ -10,9 +9,10 @@ import (
 )
 
 const (
-	// A link is busy once its send queue has been occupied for busyQueueTime, and slow after slowQueueTime.
+	// A link is busy once its send queue has been occupied for busyQueueTime.
 	busyQueueTime = forwardInterval / 2
-	slowQueueTime = 20 * time.Millisecond
+	// An uplink is slow once it has been busy for slowExcessTime more than it was free. A burst or a pause of the process is shorter.
+	slowExcessTime = 150 * time.Millisecond
 	// A paced root has one job, of minPacedBytes or of what it has lately taken in pacedJobTime.
 	minPacedBytes = 8 << 10
 	pacedJobTime  = 30 * time.Millisecond
@@ -24,7 +24,20 @@ const (
 type pacer struct {
 	pacedUntil      time.Duration
 	isPollScheduled bool
-	takenRate       rateMeter
+	// excessTime, from 0 to slowExcessTime, is the busy time less the free time up to sampleTime.
+	excessTime, sampleTime time.Duration
+	takenRate              rateMeter
+}
+
+// addSample reports whether the uplink is slow. A busy one is polled, so it accounts for one interval at most.
+func (p *pacer) addSample(now time.Duration, isBusy bool) (isSlow bool) {
+	var busyTime time.Duration
+	if isBusy {
+		busyTime = min(now-p.sampleTime, 2*forwardInterval)
+	}
+	freeTime := now - p.sampleTime - busyTime
+	p.excessTime, p.sampleTime = min(max(p.excessTime-freeTime, 0)+busyTime, slowExcessTime), now
+	return busyTime > 0 && p.excessTime == slowExcessTime
 }
 
 // rateMeter measures bytes a second.
@@ -61,36 +74,30 @@ func (m *Mempool) getJobBytes() int {
 	return min(jobBytes, max(minPacedBytes, m.pacer.takenRate.getRate()/int(time.Second/pacedJobTime)))
 }
 
-// getUplinkQueueTime returns the time for which the send queues to two thirds of peers on other machines have been
-// occupied. Fewer are no evidence about the uplink, because a faulty peer can stop reading.
-func (m *Mempool) getUplinkQueueTime(peers []transport.PeerID, channel transport.Channel) time.Duration {
-	queueTimes := make([]time.Duration, 0, 32)
+// isUplinkBusy reports whether the links to two thirds of the peers on other machines are busy. Fewer are no evidence about
+// the uplink, because a faulty peer can stop reading.
+func (m *Mempool) isUplinkBusy(peers []transport.PeerID, channel transport.Channel) bool {
+	busyCount, freeCount := 0, 0
 	for _, peer := range peers {
-		if queueTime := transport.GetQueueTime(m.config.Network, peer, channel); queueTime >= busyQueueTime || !m.config.Overlay.IsOnMachine(peer) {
-			queueTimes = append(queueTimes, queueTime)
+		if transport.GetQueueTime(m.config.Network, peer, channel) >= busyQueueTime {
+			busyCount++
+		} else if !m.config.Overlay.IsOnMachine(peer) {
+			freeCount++
 		}
 	}
-	if len(queueTimes) == 0 {
-		return 0
-	}
-	slices.Sort(queueTimes)
-	return queueTimes[len(queueTimes)/3]
+	return busyCount > 0 && busyCount >= 2*freeCount
 }
 
 // findBlockedTrees returns the trees whose links to this root's children are busy, and polls them.
 func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.TreeSet) {
 	for tree := range overlay.Tree(overlay.TreeCount) {
-		if !topology.RootTrees.Contains(tree) {
-			continue
-		}
-		queueTime := m.getUplinkQueueTime(topology.Children[tree], transport.Broadcast)
-		if queueTime >= busyQueueTime {
+		if topology.RootTrees.Contains(tree) && m.isUplinkBusy(topology.Children[tree], transport.Broadcast) {
 			blocked.Add(tree)
 		}
-		if queueTime >= slowQueueTime {
-			m.pacer.pacedUntil = m.getNow() + limits.SlowLinkPeriod
-			m.config.Broadcast.ReportSlowUplink()
-		}
+	}
+	if m.pacer.addSample(m.getNow(), blocked != 0) {
+		m.pacer.pacedUntil = m.getNow() + limits.SlowLinkPeriod
+		m.config.Broadcast.ReportSlowUplink()
 	}
 	if blocked != 0 && !m.pacer.isPollScheduled {
 		m.pacer.isPollScheduled = true

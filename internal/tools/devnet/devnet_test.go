@@ -190,13 +190,13 @@ func FuzzReadFaults(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = ReadFaults(bytes.NewReader(text), tablefile.Options{}) })
 }
 
-func TestTwoValidatorsOfAFirmOnOneHostKeepItsIndex(t *testing.T) {
+func TestEveryValidatorOfAFirmOnOneHostKeepsItsIndex(t *testing.T) {
 	options := newInitOptions(t, 4)
 	options.Validators[2].Firm, options.Validators[3].Firm, options.Hosts = "firm00", "firm00", []string{"a.test", "b.test"}
 	cluster := createDevnet(t, options, LaunchOptions{})
-	for index, node := range cluster.Nodes {
+	for _, node := range cluster.Nodes {
 		settings, err := config.LoadConfig(cluster.GetHomeDirectory(node.Name))
-		if requireNoError(t, err); settings.Index.SkipOwnFirm != (index == 3) {
+		if requireNoError(t, err); settings.Index.SkipOwnFirm {
 			t.Errorf("%s has skip_own_firm = %v", node.Name, settings.Index.SkipOwnFirm)
 		}
 	}

@@ -133,7 +133,6 @@ func (f *founding) writeHome(member Node) error {
 	nodeConfig.API.ListenAddress = getListenAddress(member.APIAddress)
 	nodeConfig.Metrics.ListenAddress = getListenAddress(member.MetricsAddress)
 	nodeConfig.Index.AllFirms = len(f.nodes) < minValidatorsPerIndexingFirm*f.validatorFirmCount
-	nodeConfig.Index.SkipOwnFirm = len(f.options.Hosts) > 0 && f.countEarlierSiblings(member) >= maxOwnIndexesPerHost
 	if f.authority != nil {
 		nodeConfig.API.TLSCertificateFile, nodeConfig.API.TLSKeyFile = "api.crt", "api.key"
 		if err := f.authority.issueCertificate(member, filepath.Join(home, "api.crt"), filepath.Join(home, "api.key")); err != nil {
@@ -156,19 +155,6 @@ func (f *founding) writeHome(member Node) error {
 		keyfile.Write(filepath.Join(home, nodeConfig.ValidatorKeyFile), keyfile.BLS, f.secrets.deriveValidatorSeed(member.Name)),
 		f.prepareFirstStart(filepath.Join(home, nodeConfig.DataDirectory)),
 	)
-}
-
-// maxOwnIndexesPerHost validators of a firm on one host keep its index. Further copies would fail together with them.
-const maxOwnIndexesPerHost = 2
-
-// countEarlierSiblings returns how many nodes before member have its firm and its host.
-func (f *founding) countEarlierSiblings(member Node) (count int) {
-	for _, other := range f.nodes[:slices.IndexFunc(f.nodes, func(node Node) bool { return node.Name == member.Name })] {
-		if other.Firm == member.Firm && other.Host == member.Host {
-			count++
-		}
-	}
-	return count
 }
 
 // placeNodes gives each validator its host and ports. All validators of a firm share a host, unless there
