@@ -16,6 +16,11 @@ const (
 	minLateBudget types.Work = 128
 	// targetUtilization is the part of a block interval that checking a block may take.
 	targetUtilization = 0.9
+	// A light height is mostly fixed costs, up to fixedUtilization of an interval. Its time counts at least minTimeWeight,
+	// which bounds how far a first full block can overshoot.
+	fixedUtilization, minTimeWeight = 0.25, 1.0 / 3
+	// With shorter intervals, a block may still take minPeriod. The time of a short height is mostly latency, not work.
+	minPeriod = time.Second
 	// Each commit multiplies the weight of earlier measurements by sampleDecay.
 	sampleDecay = 0.75
 	// Without measurements a node assumes limits.Machine.GetInitialWork. That counts as priorWeight blocks.
@@ -43,7 +48,8 @@ type capacityMeter struct {
 	updateTime  time.Duration
 	// busyTime is that since the last commit, and lastBusyTime that of the height before.
 	busyTime, lastBusyTime time.Duration
-	costSum, secondsSum    float64
+	// fixedSecondsSum is the part of secondsSum that is not attributed to costSum.
+	costSum, secondsSum, fixedSecondsSum float64
 }
 
 // addActivity records that delta checks have started, or ended if it is negative.
@@ -54,20 +60,27 @@ func (c *capacityMeter) addActivity(now time.Duration, delta int) {
 	c.activeCount, c.updateTime = c.activeCount+delta, now
 }
 
-func (c *capacityMeter) addBlock(now time.Duration, cost types.Work) {
+func (c *capacityMeter) addBlock(now time.Duration, cost types.Work, interval time.Duration) {
 	c.addActivity(now, 0)
+	// The fixed part falls to 0 at targetUtilization, where the budget binds.
+	seconds := c.busyTime.Seconds()
+	fixedSeconds := (targetUtilization*getPeriod(interval) - seconds) * fixedUtilization / (targetUtilization - fixedUtilization)
+	c.fixedSecondsSum = sampleDecay*c.fixedSecondsSum + min(max(fixedSeconds, 0), (1-minTimeWeight)*seconds)
 	c.lastBusyTime = c.busyTime
 	c.costSum, c.secondsSum, c.busyTime = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+c.busyTime.Seconds(), 0
 }
 
+// getPeriod returns the seconds that a height offers for checks.
+func getPeriod(interval time.Duration) float64 { return max(interval, minPeriod).Seconds() }
+
 // isSaturated reports whether this node was busy for more than half of the recent block intervals.
 func (c *capacityMeter) isSaturated(parameters *types.Parameters) bool {
-	return 2*(1-sampleDecay)*c.secondsSum > parameters.GetBlockInterval().Seconds()
+	return 2*(1-sampleDecay)*c.secondsSum > getPeriod(parameters.GetBlockInterval())
 }
 
 // getBudget returns the cost that this node can check in a block interval.
 func (c *capacityMeter) getBudget(parameters *types.Parameters, machine limits.Machine) types.Work {
-	blockCount := c.secondsSum / (targetUtilization * parameters.GetBlockInterval().Seconds())
+	blockCount := (c.secondsSum - c.fixedSecondsSum) / (targetUtilization * getPeriod(parameters.GetBlockInterval()))
 	budget := (c.costSum + priorWeight*float64(min(uint64(parameters.MaxBlockWork), machine.GetInitialWork()))) / (blockCount + priorWeight)
 	return min(max(types.Work(budget), minBudget), parameters.MaxBlockWork)
 }

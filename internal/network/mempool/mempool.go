@@ -161,7 +161,7 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 			cost += getCost(bundle, &m.view.Parameters)
 		}
 	}
-	m.meter.addBlock(m.getNow(), cost)
+	m.meter.addBlock(m.getNow(), cost, m.view.Parameters.GetBlockInterval())
 	if m.config.OnOmission != nil && m.omitsOwedBundle(block, cost) {
 		m.config.OnOmission(&block.Header)
 	}

@@ -118,12 +118,12 @@ func TestBudgetFollowsTheMeasuredCheckTime(t *testing.T) {
 	for _, step := range []struct {
 		cost, expected types.Work
 		checkTime      time.Duration
-	}{{0, 400_000, 0}, {60_000, 27_000, 2 * time.Second}, {27_000, 243_000, 100 * time.Millisecond}, {0, minBudget, time.Second}} {
+	}{{0, 400_000, 0}, {60_000, 27_000, 2 * time.Second}, {27_000, 27_000, 900 * time.Millisecond}, {9_000, 243_000, 100 * time.Millisecond}, {0, minBudget, time.Second}} {
 		for range 20 {
 			node.meter.addActivity(now, 1)
 			now += step.checkTime
 			node.meter.addActivity(now, -1)
-			node.meter.addBlock(now, step.cost)
+			node.meter.addBlock(now, step.cost, time.Second)
 		}
 		if budget := node.getBudget(); budget < step.expected*9/10 || budget > step.expected*11/10 {
 			t.Errorf("the budget after %+v is %d", step, budget)

@@ -43,3 +43,12 @@ func TestOverloadOfTheLinksCostsOnlyTheExcess(t *testing.T) {
 		t.Errorf("goodput is %.0f transfers a second, expected 80%% of %d", report.GetGoodput(), capacity)
 	}
 }
+
+func TestShortIntervalsOverLongDistancesDoNotShrinkTheBlocks(t *testing.T) {
+	const maxLatency = 750 * time.Millisecond
+	cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: simnet.NewGlobalTopology(), ValidatorCount: 12, ValidatorsPerMachine: 1, BlockInterval: 100 * time.Millisecond}))
+	report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 15_000, TransfersPerBatch: 10, WarmUp: 2 * time.Second, Duration: 4 * time.Second}))
+	if report.GetLatency(0.99) > maxLatency {
+		t.Errorf("expected a p99 of at most %v:\n%v", maxLatency, report)
+	}
+}
