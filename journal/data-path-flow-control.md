@@ -40,6 +40,19 @@ The window keeps goodput, and the budget keeps the wait. The budget costs 7% of 
 On real processes, 16 validators on 4 Xeon cores were offered 10,000 rows a second with one signature each, and the client was killed after 30 s. They had executed
 261,833 rows and lost 3 rounds, and single transfers settled again within 3 s (one run).
 
+## The budget below capacity
+
+Dividing cost by busy time assumes that all of that time is work. Two cases showed that it is not.
+
+| Case | Cause | Change | Gain by itself |
+|---|---|---|---|
+| A step from idle to 9,000 signatures a second had a p99 of 3.9 and 4.2 s, on idle cores | The first small block was mostly one-time costs, so the budget started at its minimum and tripled with each block | Up to a quarter of an interval counts as fixed, but at least a third of the time counts | 2.7 and 2.4 s, measured without that floor |
+| 100 ms blocks between continents had a p99 of 1.68 s on the reference cluster. Simulated, it was 3.1 s or more, against 0.56 and 0.62 s for 0.4.0 | Small jobs overlap all the time, so a node is always busy. A budget for 90 ms was then below the load of a height of 300 ms | A block may take 90% of a second | 0.65 s, simulated |
+| The same had 40 to 45 heights in 10 s, against 60 | A late proposer waited up to 200 ms while any job ran | At most a fifth of an interval | 60 and 63 heights; 0.57 and 0.63 s |
+
+The second was `simulate-load --block-interval 100ms --batch-size 10`, with seeds 1 and 2. **Wrong guesses** for it: allowing a block the idle time of its height gave 1.8 and 2.1 s, and
+not counting two round trips of the wait for data gained nothing more.
+
 ## Rejected without building
 
 | Option | Why |

@@ -29,7 +29,7 @@ So the nodes need to know when the links explain a delay.
 
 ## Design
 
-A root whose queues to two thirds of its children on other machines have been occupied for 20 ms **claims a slow uplink** in its tree's messages. For the next 2 s:
+A root whose queues to two thirds of its children on other machines have been occupied for 150 ms longer than they were free **claims a slow uplink** in its tree's messages. For the next 2 s:
 
 | Who | Does | Gain by itself, at 28,000 with seeds 1 to 3 unless stated |
 |---|---|---|
@@ -47,6 +47,10 @@ A root whose queues to two thirds of its children on other machines have been oc
 | 30,000 on 8 validators, two to each uplink of 5 Mbit/s; seeds 1 to 3 | 3,170 to 3,287 | 10,303 to 10,883 | |
 | 10,000 on those | 5,553 to 6,557 | All, at a p99 of 1.6 to 2.2 s | |
 
+**The first trigger was wrong on real machines.** The figures above are with a claim after 20 ms of occupied queues. On the [reference cluster](reference-cluster.md), at 15,000 a second,
+bursts and pauses of the virtual machines met that all the time, and the p99 between continents rose from 1.57 to 1.79 s. With the present trigger no root claimed there. The simulated goodput is then
+10,183 to 16,213 at 38,000 offered, and 10,563 to 17,453 at 90,000, with a quiet firm's p99 of 3.1 to 11 s.
+
 ## A false claim
 
 Any parent can make it, so it may only ration repairs. It adds 250 ms to the bundles of a proposer that hears it, up to 200 ms to a pull, and leaves a withheld bundle to the retries.
@@ -60,5 +64,5 @@ Any parent can make it, so it may only ration repairs. It adds 250 ms to the bun
 
 ## What remains
 
-The mean is 85% of the capacity at twice that load, and 75% at five times, against 90% for processors. In the bad seeds one proposer still names bundles that a machine lacks, the round
-is lost, and that machine then fetches whole blocks. Nothing here was measured on real links.
+The mean is 72% of the capacity at twice and at five times that load, against 90% for processors. In the bad seeds one proposer still names bundles that a machine lacks, the round
+is lost, and that machine then fetches whole blocks. No overload was measured on real links.

@@ -100,7 +100,7 @@ func (b *Builder) continueDraft(current *draft) {
 	}
 	if now >= current.dueAt {
 		// The next block is a whole interval away, so a late start must not leave this one nearly empty.
-		switch hasTime := now < current.startedAt+limits.MaxOvertime; {
+		switch hasTime := now < current.startedAt+min(limits.MaxOvertime, interval/5); {
 		case hasTime && cut.HasBacklog:
 			b.loop.PostAfter(2*lastSlicePeriod, func() { b.continueDraft(current) })
 		case hasTime && cut.IsVerifying:
