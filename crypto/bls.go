@@ -21,7 +21,7 @@ type BLSSignature [96]byte
 // BLSPublicKey is a compressed point of G2.
 type BLSPublicKey [96]byte
 
-// BLSPrivateKey is a consensus key. It signs in constant time.
+// BLSPrivateKey is a consensus key. Sign takes constant time; deriving the key does not.
 type BLSPrivateKey struct {
 	scalar    secretScalar
 	publicKey BLSPublicKey

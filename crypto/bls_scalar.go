@@ -1,6 +1,7 @@
 package crypto
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"math/big"
 	"math/bits"
@@ -8,15 +9,17 @@ import (
 
 	gnark "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
 // This file multiplies a point of G1 by a secret scalar, which gnark-crypto does only in variable time. Here no branch and
 // no address depends on the scalar. The library's field multiplication has no branch either, except for its last
-// subtraction on a processor without ADX; a random Z makes every operand unpredictable. See journal/bls-library.md.
+// subtraction on a processor without ADX; a random Z, and a table without infinity, make every secret operand unpredictable.
+// See journal/bls-library.md.
 
 const halfScalarBytes = 16
 
-// secretScalar is low + high*eigenvalue. Both halves are big-endian.
+// secretScalar is low + high*eigenvalue. Both halves are big-endian, and each 4 bits hold a digit from 1 to 16, less 1.
 type secretScalar struct{ low, high [halfScalarBytes]byte }
 
 // projectivePoint is (x/z, y/z) on y^2 = x^3 + 4. Infinity has z = 0.
@@ -37,7 +40,10 @@ var (
 
 // newSecretScalar splits scalar, which is below the group order. It runs once for a key, in variable time.
 func newSecretScalar(scalar *big.Int) (split secretScalar) {
-	high, low := new(big.Int).DivMod(scalar, eigenvalue, new(big.Int))
+	ones := new(big.Int).SetBytes(bytes.Repeat([]byte{0x11}, halfScalarBytes))
+	rest := new(big.Int).Sub(scalar, ones)
+	rest.Sub(rest, ones.Mul(ones, eigenvalue)).Mod(rest, fr.Modulus())
+	high, low := rest.DivMod(rest, eigenvalue, new(big.Int))
 	low.FillBytes(split.low[:])
 	high.FillBytes(split.high[:])
 	return split
@@ -46,16 +52,15 @@ func newSecretScalar(scalar *big.Int) (split secretScalar) {
 // multiplyPoint returns the scalar times point, which is in the subgroup and finite.
 func (s *secretScalar) multiplyPoint(point *gnark.G1Affine) gnark.G1Affine {
 	var multiples [16]projectivePoint
-	multiples[0].y.SetOne()
-	base := &multiples[1]
+	base := &multiples[0]
 	base.z.MustSetRandom()
 	base.x.Mul(&point.X, &base.z)
 	base.y.Mul(&point.Y, &base.z)
-	for index := 2; index < len(multiples); index++ {
+	for index := 1; index < len(multiples); index++ {
 		multiples[index] = multiples[index-1]
 		multiples[index].addPoint(base)
 	}
-	sum, cubeRoot := multiples[0], getCubeRoot()
+	sum, cubeRoot := projectivePoint{y: fp.One()}, getCubeRoot()
 	for index := range 2 * halfScalarBytes {
 		for range 4 {
 			sum.doublePoint()

@@ -21,7 +21,8 @@ A validator signs three times a height, so CIRCL would have added about a tenth 
 `crypto/bls_scalar.go` splits the scalar once, when the key is loaded, into two halves of 128 bits for the curve's endomorphism. It runs 32
 windows of 4 bits with complete formulas, reads all 16 multiples for each digit, and adds and subtracts field elements with masks, since
 the library's addition branches. The library's multiplication is assembly without branches on x86-64 with ADX and on arm64. Elsewhere its last subtraction branches,
-so the point starts with a random Z. The operand of the final inversion is masked too.
+so the point starts with a random Z. The operand of the final inversion is masked too. A review by reading and disassembly found that a zero digit selected the constant point at infinity, which that branch
+could reveal; the digits are now 1 to 16.
 
 Deriving the key takes variable time, once for each start of a process. **No timing test was run**: the claim rests on reading the code.
 
