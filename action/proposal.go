@@ -92,7 +92,18 @@ func (a *Enact) String() string {
 
 // Sign adds the vote of firm, made with its admin key.
 func (a *Enact) Sign(firm string, key *crypto.Ed25519PrivateKey) {
-	a.AddVote(Vote{Firm: firm, Key: key.GetPublicKey(), Signature: key.Sign(GetVoteBytes(a.Proposal.ChainID, a.Proposal.GetHash(), firm))})
+	if err := a.TrySign(firm, key); err != nil {
+		panic(err)
+	}
+}
+
+// TrySign is Sign for a key that may be external, and so may fail.
+func (a *Enact) TrySign(firm string, key *crypto.Ed25519PrivateKey) error {
+	signature, err := key.TrySign(GetVoteBytes(a.Proposal.ChainID, a.Proposal.GetHash(), firm))
+	if err == nil {
+		a.AddVote(Vote{Firm: firm, Key: key.GetPublicKey(), Signature: signature})
+	}
+	return err
 }
 
 // AddVote adds vote, in place of an earlier one of the same firm.

@@ -130,10 +130,17 @@ func (j *job) startDeliveries(batches []*outgoingBatch, checked checkedBlock) {
 		requestBatches := batches[:count]
 		batches = batches[count:]
 		j.steps.Go(func() {
+			var signedBatches []*outgoingBatch
 			for _, batch := range requestBatches {
-				j.signBatch(batch, checked)
+				if err := j.signBatch(batch, checked); err != nil {
+					j.failEntries(StatusUnknown, err, batch.entries...)
+				} else {
+					signedBatches = append(signedBatches, batch)
+				}
 			}
-			j.deliverBatches(requestBatches, checked)
+			if len(signedBatches) > 0 {
+				j.deliverBatches(signedBatches, checked)
+			}
 		})
 	}
 }
@@ -151,10 +158,11 @@ func (b *outgoingBatch) getWeight() int {
 	return b.rowCount
 }
 
-func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) {
+// signBatch fails only for an external key, because the rows are validated.
+func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) error {
 	signed, err := c.getSignedBatch(batch, checked)
 	if err != nil {
-		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
+		return err
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
 	batch.firmID, batch.work = signed.Signers[0].Firm, int64(signed.GetWork())
@@ -169,6 +177,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) {
 	}
 	c.counters.signatures.Add(uint64(len(signed.Signers)))
 	c.counters.signedRows.Add(uint64(batch.rowCount))
+	return nil
 }
 
 func (c *Client) getSignedBatch(batch *outgoingBatch, checked checkedBlock) (*types.Batch, error) {

@@ -71,7 +71,7 @@ type Config struct {
 	Layouts map[string]FileLayout
 }
 
-// KeyFile names the file of a FirmKey.
+// KeyFile names the file of a FirmKey, or its PKCS #11 URI if the program imports package pkcs11key.
 type KeyFile struct {
 	Firm   string        `toml:"firm,omitempty"`
 	FirmID *types.FirmID `toml:"firm_id,omitempty"`
@@ -146,7 +146,7 @@ func decodeConfigFile(data []byte) (*ConfigFile, error) {
 
 func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 	resolvePath := func(path string) string {
-		if filepath.IsAbs(path) {
+		if filepath.IsAbs(path) || keyfile.IsURI(path) {
 			return path
 		}
 		return filepath.Join(directory, path)
@@ -169,7 +169,7 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		}
 	}
 	for _, key := range f.Keys {
-		privateKey, err := keyfile.ReadEd25519(resolvePath(key.Path))
+		privateKey, err := keyfile.OpenFirmKey(resolvePath(key.Path))
 		if err != nil {
 			return Config{}, err
 		}

@@ -177,7 +177,11 @@ func (c *Client) SignDraft(ctx context.Context, draft *Draft, extraKeys ...*cryp
 		return err
 	}
 	for index, key := range keyBySigner {
-		draft.signatures[index] = key.Sign(draft.getSigningBytes())
+		signature, err := key.TrySign(draft.getSigningBytes())
+		if err != nil {
+			return err
+		}
+		draft.signatures[index] = signature
 	}
 	return nil
 }
@@ -235,7 +239,7 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	data, hasOwnSignature := draft.body.Encode(), false
 	for index, signer := range draft.body.Signers {
 		signature := draft.signatures[index]
-		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer {
+		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer && !f.PrivateKey.IsExternal() {
 			signature, hasOwnSignature = f.PrivateKey.SignRandomized(draft.getSigningBytes()), true
 		}
 		data = append(data, signature[:]...)

@@ -76,7 +76,10 @@ func SignToken(key *crypto.Ed25519PrivateKey, claims Claims) (string, error) {
 		}
 		token = append(append(token, byte(len(text))), text...)
 	}
-	signature := key.Sign(token)
+	signature, err := key.TrySign(token)
+	if err != nil {
+		return "", err
+	}
 	return base64.RawURLEncoding.EncodeToString(append(token, signature[:]...)), nil
 }
 

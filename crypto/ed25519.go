@@ -1,6 +1,7 @@
 package crypto
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/sha512"
 	"encoding/hex"
@@ -27,6 +28,8 @@ type Ed25519PrivateKey struct {
 	scalar      scalar.Scalar
 	noncePrefix [32]byte
 	publicKey   Ed25519PublicKey
+	// external replaces seed, scalar and noncePrefix for a key from NewExternalEd25519Key.
+	external crypto.Signer
 }
 
 // expandedKeyCacheSize bounds the cache of decompressed public keys, about 1.5 kB each.
@@ -63,7 +66,10 @@ func multiplyBasepoint(factor *scalar.Scalar) (product [32]byte) {
 }
 
 // GetSeed returns the secret seed of the key.
-func (k *Ed25519PrivateKey) GetSeed() Seed { return k.seed }
+func (k *Ed25519PrivateKey) GetSeed() Seed {
+	k.requireSeed()
+	return k.seed
+}
 
 // GetPublicKey returns the public key.
 func (k *Ed25519PrivateKey) GetPublicKey() Ed25519PublicKey { return k.publicKey }
@@ -82,6 +88,7 @@ func (k *Ed25519PrivateKey) SignRandomized(message []byte) Ed25519Signature {
 
 // signWithNoise hashes noise before the secret prefix, so that even a known noise never repeats the nonce of another message.
 func (k *Ed25519PrivateKey) signWithNoise(noise, message []byte) (signature Ed25519Signature) {
+	k.requireSeed()
 	nonce := hashToScalar(noise, k.noncePrefix[:], message)
 	commitment := multiplyBasepoint(&nonce)
 	response := hashToScalar(commitment[:], k.publicKey[:], message)

@@ -132,20 +132,31 @@ func GetBatchSigningBytes(chainID, id Hash) []byte {
 
 // Sign signs the body with keys, which are in the order of Signers.
 func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
-	return b.signWith((*crypto.Ed25519PrivateKey).Sign, chainID, keys)
+	return b.signWith((*crypto.Ed25519PrivateKey).TrySign, chainID, keys)
 }
 
 // SignRandomized is Sign with other signatures in every call, and so with another RowSaltSeed.
+// An external key cannot randomize, so it signs only a body with a nonce.
 func (b *BatchBody) SignRandomized(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
-	return b.signWith((*crypto.Ed25519PrivateKey).SignRandomized, chainID, keys)
+	return b.signWith(func(key *crypto.Ed25519PrivateKey, message []byte) (crypto.Ed25519Signature, error) {
+		if !key.IsExternal() {
+			return key.SignRandomized(message), nil
+		} else if !b.HasCheckedHash() {
+			return crypto.Ed25519Signature{}, fmt.Errorf("key %s is external, so it cannot sign a batch before protocol 4", key.GetPublicKey())
+		}
+		return key.TrySign(message)
+	}, chainID, keys)
 }
 
-func (b *BatchBody) signWith(signMessage func(*crypto.Ed25519PrivateKey, []byte) crypto.Ed25519Signature, chainID Hash, keys []*crypto.Ed25519PrivateKey) (*Batch, error) {
+func (b *BatchBody) signWith(signMessage func(*crypto.Ed25519PrivateKey, []byte) (crypto.Ed25519Signature, error), chainID Hash, keys []*crypto.Ed25519PrivateKey) (*Batch, error) {
 	encoded := b.Encode()
 	batch := &Batch{ID: crypto.HashBytes(encoded)}
 	message := GetBatchSigningBytes(chainID, batch.ID)
 	for _, key := range keys {
-		signature := signMessage(key, message)
+		signature, err := signMessage(key, message)
+		if err != nil {
+			return nil, err
+		}
 		encoded = append(encoded, signature[:]...)
 	}
 	if err := batch.decodeWithoutID(encoded); err != nil {

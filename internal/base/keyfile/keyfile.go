@@ -25,6 +25,8 @@ const (
 const (
 	formatVersion = 1
 	maxFileSize   = 4096
+	// mountedPermissions are those of a Kubernetes secret, which belongs to root and which a pod reads through its fsGroup.
+	mountedPermissions = 0o440
 )
 
 type content struct {
@@ -45,7 +47,7 @@ func Write(path string, kind Kind, seed crypto.Seed) error {
 	return nil
 }
 
-// Read returns the seed in the key file at path. It refuses a file that other users can access.
+// Read returns the seed in the key file at path. It refuses a file that other users can access, except with mode 0440.
 // No error quotes the content of the file.
 func Read(path string, kind Kind) (crypto.Seed, error) {
 	var seed crypto.Seed
@@ -61,7 +63,7 @@ func Read(path string, kind Kind) (crypto.Seed, error) {
 	if info.IsDir() {
 		return seed, fmt.Errorf("%s is a directory, expected a key file", path)
 	}
-	if permissions := info.Mode().Perm(); permissions&0o077 != 0 {
+	if permissions := info.Mode().Perm(); permissions&0o077 != 0 && permissions != mountedPermissions {
 		return seed, fmt.Errorf("key file %s has permissions %04o, which admit other users; run: chmod 600 %s", path, permissions, path)
 	}
 	var stored content

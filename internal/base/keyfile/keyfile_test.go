@@ -31,6 +31,21 @@ func TestKeyFileIsReadOnlyAsWritten(t *testing.T) {
 	}
 }
 
+func TestKeyFileOfAKubernetesSecretIsRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "firm.key")
+	if err := Write(path, Ed25519, crypto.GenerateSeed()); err != nil {
+		t.Fatal(err)
+	}
+	for permissions, isAccepted := range map[os.FileMode]bool{0o400: true, 0o440: true, 0o444: false, 0o460: false, 0o644: false} {
+		if err := os.Chmod(path, permissions); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := OpenFirmKey(path); (err == nil) != isAccepted {
+			t.Errorf("permissions %04o: the error is %v, expected acceptance %t", permissions, err, isAccepted)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add([]byte(`{"version":1,"kind":"ed25519","seed":"` + strings.Repeat("ab", 32) + `"}`))
 	f.Add([]byte(`{"version":1,"kind":"ed25519","seed":"abab"}`))

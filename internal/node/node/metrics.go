@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/buildinfo"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -17,6 +18,7 @@ type metrics struct {
 	registry        *prometheus.Registry
 	stages          *prometheus.HistogramVec
 	omissions       *prometheus.CounterVec
+	statuses        *prometheus.CounterVec
 	blocks          prometheus.Counter
 	blockBytes      prometheus.Counter
 	outcomes        prometheus.Counter
@@ -30,8 +32,16 @@ func newMetrics() *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	build := buildinfo.GetBuild()
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "zuvaro_build_info", Help: "1, with the build of this node as labels.",
+		ConstLabels: prometheus.Labels{"version": build.Version, "commit": build.Commit, "go_version": build.GoVersion},
+	}).Set(1)
 	return &metrics{
 		registry: registry,
+		statuses: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zuvaro_status_outcomes_total", Help: "Transfers and actions executed, by status.",
+		}, []string{"status"}),
 		stages: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "zuvaro_block_stage_seconds", Help: "Time from a block's own time to the end of a stage on this node.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 1.5, 18),
@@ -54,9 +64,26 @@ func (m *metrics) observeStage(stage replica.Stage, elapsed time.Duration) {
 func (m *metrics) observeCommit(result *chain.Result) {
 	m.blocks.Inc()
 	m.outcomes.Add(float64(result.Results.GetOutcomeCount()))
+	m.countStatuses(result.Results.GetStatuses(0, result.Results.GetOutcomeCount()))
 	for _, slice := range result.Block.Slices {
 		m.blockBytes.Add(float64(len(slice.Bytes)))
 		m.batchSignatures.Add(float64(slice.GetSignatureCount()))
+	}
+}
+
+// countStatuses counts runs of equal statuses, because most blocks have only one status.
+func (m *metrics) countStatuses(statuses []byte) {
+	var counts [256]int
+	for start, end := 0, 0; start < len(statuses); start = end {
+		for end < len(statuses) && statuses[end] == statuses[start] {
+			end++
+		}
+		counts[statuses[start]] += end - start
+	}
+	for status, count := range counts {
+		if count > 0 {
+			m.statuses.WithLabelValues(types.Status(status).String()).Add(float64(count))
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func newActionCommand(use, summary string, arguments cobra.PositionalArgs, build
 	r.clientFlags = addClientFlags(r.command, 0)
 	flags := r.command.Flags()
 	flags.StringVar(&r.firm, "firm", "", "`NAME` of the acting firm (default: the only firm of the config)")
-	addFileFlag(r.command, &r.keyPath, "key", "key", "sign with the key in this `FILE` instead of the firm's key in the config")
+	addFileFlag(r.command, &r.keyPath, "key", "key", "sign with the key in this `FILE` or PKCS #11 URI instead of the firm's key in the config")
 	flags.StringVar(&r.reference, "reference", "", "the firm's reference, as `TEXT`; a rerun with the same one executes nothing twice")
 	addFileFlag(r.command, &r.receiptPath, "receipt", "json", "write the receipt to this `FILE`")
 	flags.BoolVar(&r.isDryRun, "dry-run", false, "show what would happen, and submit nothing")
@@ -99,7 +99,7 @@ func (r *actionRun) openClient() error {
 		return fmt.Errorf("the config has %d keys for --firm %q, expected 1", len(keys), r.firm)
 	}
 	if r.key = keys[0]; r.keyPath != "" {
-		if r.key.PrivateKey, err = keyfile.ReadEd25519(r.keyPath); err != nil {
+		if r.key.PrivateKey, err = keyfile.OpenFirmKey(r.keyPath); err != nil {
 			return err
 		}
 	}

@@ -164,7 +164,9 @@ func (s *registrationSetup) createRegistration(command *cobra.Command) error {
 			return err
 		}
 	}
-	registration.Sign(charter, adminKey)
+	if err := registration.Sign(charter, adminKey); err != nil {
+		return err
+	}
 	if err := registration.Validate(charter, types.BLSScheme{}); err != nil {
 		return err
 	}

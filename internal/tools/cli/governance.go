@@ -89,7 +89,9 @@ func newGovernanceSignCommand() *cobra.Command {
 		if vote := findOtherVote(enact, firm, key.GetPublicKey()); vote != nil {
 			return fmt.Errorf("%s has a vote of firm %q with another key, %s; check --firm, or sign a copy without that vote", paths[0], firm, vote.Key)
 		}
-		enact.Sign(firm, key)
+		if err := enact.TrySign(firm, key); err != nil {
+			return err
+		}
 		return writeProposal(command, cmp.Or(outputPath, paths[0]), enact)
 	})
 	return command

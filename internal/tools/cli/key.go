@@ -7,12 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto/pkcs11key"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
 )
 
 func newKeyCommand() *cobra.Command {
 	printPublicKey := func(command *cobra.Command, arguments []string) error {
-		key, err := keyfile.ReadEd25519(arguments[0])
+		key, err := keyfile.OpenFirmKey(arguments[0])
 		if err != nil {
 			return newUsageError(err)
 		}
@@ -20,16 +21,24 @@ func newKeyCommand() *cobra.Command {
 		return nil
 	}
 	generate := &cobra.Command{
-		Use: "generate FILE", Short: "Write a new key to a file that only its owner can read, and print the public key", Args: cobra.ExactArgs(1),
+		Use: "generate FILE|URI", Short: "Create a key in a file that only its owner can read, or in a PKCS #11 token, and print the public key", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := keyfile.Write(arguments[0], keyfile.Ed25519, crypto.GenerateSeed()); err != nil {
+			if err := generateKey(arguments[0]); err != nil {
 				return newUsageError(err)
 			}
 			return printPublicKey(command, arguments)
 		},
 	}
-	show := &cobra.Command{Use: "show FILE", Short: "Print the public key of a key file", Args: cobra.ExactArgs(1), RunE: printPublicKey}
+	show := &cobra.Command{Use: "show FILE|URI", Short: "Print the public key of a key file or a PKCS #11 URI", Args: cobra.ExactArgs(1), RunE: printPublicKey}
 	return newCommandGroup("key", "Create the keys of firms and auditors", generate, show)
+}
+
+func generateKey(location string) error {
+	if !keyfile.IsURI(location) {
+		return keyfile.Write(location, keyfile.Ed25519, crypto.GenerateSeed())
+	}
+	_, err := pkcs11key.GenerateKey(location)
+	return err
 }
 
 func parsePublicKey(text string) (key crypto.Ed25519PublicKey, err error) {
@@ -42,7 +51,7 @@ func parsePublicKey(text string) (key crypto.Ed25519PublicKey, err error) {
 // addAdminKeyFlag defines the required flag --key of a command that signs offline.
 func addAdminKeyFlag(command *cobra.Command) (readKey func() (*crypto.Ed25519PrivateKey, error)) {
 	var path string
-	addFileFlag(command, &path, "key", "key", "`FILE` of an admin key of the firm")
+	addFileFlag(command, &path, "key", "key", "`FILE` or PKCS #11 URI of an admin key of the firm")
 	requireFlags(command, "key")
-	return func() (*crypto.Ed25519PrivateKey, error) { return keyfile.ReadEd25519(path) }
+	return func() (*crypto.Ed25519PrivateKey, error) { return keyfile.OpenFirmKey(path) }
 }

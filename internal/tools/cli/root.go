@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/buildinfo"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/logqueue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 )
@@ -43,9 +43,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newArchiveCommand(),
 	)
-	if build, isPresent := debug.ReadBuildInfo(); isPresent {
-		root.Version = build.Main.Version + " (" + build.GoVersion + ")"
-	}
+	root.Version = buildinfo.GetBuild().String()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	return root
 }

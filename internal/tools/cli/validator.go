@@ -109,7 +109,9 @@ func newValidatorSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		founding.RegisterValidator(&file.Validator, key)
+		if err := founding.RegisterValidator(&file.Validator, key); err != nil {
+			return err
+		}
 		return writeValidatorFile(command, paths[0], file)
 	})
 	return command
@@ -184,7 +186,9 @@ func newValidatorRotateCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			founding.RegisterValidator(&file.Validator, r.key.PrivateKey)
+			if err := founding.RegisterValidator(&file.Validator, r.key.PrivateKey); err != nil {
+				return nil, err
+			}
 			r.actionWithoutProofs = &action.RotateValidator{Validator: file.Validator}
 			return &action.RotateValidator{Validator: file.Validator, OwnershipProof: file.OwnershipProof}, nil
 		})

@@ -37,8 +37,9 @@ func Confirm(genesis *types.Genesis, firmName string, adminKey *crypto.Ed25519Pr
 		return nil, fmt.Errorf("key %s is an admin key of the firms %q; select one with --firm", key, names)
 	}
 	confirmation := &Confirmation{Version: FormatVersion, ChainID: genesis.GetChainID(), Firm: names[0], Key: key}
-	confirmation.Signature = adminKey.Sign(confirmation.getSigningBytes())
-	return confirmation, nil
+	var err error
+	confirmation.Signature, err = adminKey.TrySign(confirmation.getSigningBytes())
+	return confirmation, err
 }
 
 // TrustedKeys holds, by the name of each founder, keys that the checker knows from another source than the genesis.

@@ -53,7 +53,7 @@ func newRegistrations(charter *Charter, alter func(*Registration)) (registration
 		if index == len(charter.Founders)-1 && alter != nil {
 			alter(registration)
 		}
-		registration.Sign(charter, key)
+		chaintest.Must(0, registration.Sign(charter, key))
 		registrations = append(registrations, registration)
 	}
 	return registrations
@@ -121,7 +121,7 @@ func TestFounderOfASuccessorRegistersNoKeyOfAnotherFirm(t *testing.T) {
 	})[3]
 	expectError(t, registration.Validate(charter, modelscheme.Scheme{}), "ownership proof of validator")
 	registration.OwnershipProofs = nil
-	registration.Sign(charter, chaintest.GetKey(3))
+	chaintest.Must(0, registration.Sign(charter, chaintest.GetKey(3)))
 	expectError(t, registration.Validate(charter, modelscheme.Scheme{}), "0 ownership proofs")
 }
 

@@ -36,17 +36,22 @@ func (r Registration) getSigningBytes() []byte {
 }
 
 // RegisterValidator makes the firm's claim to the keys of validator.
-func RegisterValidator(validator *types.Validator, adminKey *crypto.Ed25519PrivateKey) {
-	validator.RegistrationKey, validator.RegistrationSignature = adminKey.GetPublicKey(), adminKey.Sign(validator.GetRegistrationBytes())
+func RegisterValidator(validator *types.Validator, adminKey *crypto.Ed25519PrivateKey) (err error) {
+	validator.RegistrationSignature, err = adminKey.TrySign(validator.GetRegistrationBytes())
+	validator.RegistrationKey = adminKey.GetPublicKey()
+	return err
 }
 
 // Sign binds the registration to charter, and signs it and its validators with adminKey.
-func (r *Registration) Sign(charter *Charter, adminKey *crypto.Ed25519PrivateKey) {
+func (r *Registration) Sign(charter *Charter, adminKey *crypto.Ed25519PrivateKey) (err error) {
 	r.Version, r.CharterHash, r.SigningKey = FormatVersion, charter.GetHash(), adminKey.GetPublicKey()
 	for index := range r.Validators {
-		RegisterValidator(&r.Validators[index], adminKey)
+		if err := RegisterValidator(&r.Validators[index], adminKey); err != nil {
+			return err
+		}
 	}
-	r.Signature = adminKey.Sign(r.getSigningBytes())
+	r.Signature, err = adminKey.TrySign(r.getSigningBytes())
+	return err
 }
 
 func hasAdminKey(keys []types.FirmKey, publicKey crypto.Ed25519PublicKey) bool {

@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Tests firm keys in a PKCS #11 token: pays, administers and votes on a devnet with no seed of the firm on disk.
+# Installs Debian's SoftHSM unless softhsm2-util is on PATH.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+if ! command -v softhsm2-util >/dev/null; then
+  privilege_prefix=()
+  ((EUID == 0)) || privilege_prefix=(sudo)
+  "${privilege_prefix[@]}" apt-get update -qq
+  "${privilege_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq softhsm2 >/dev/null
+fi
+go build -o out/ci/bin/ ./cmd/zuvaro
+PATH=$PWD/out/ci/bin:$PATH
+
+work=$(mktemp -d)
+devnet=$work/devnet
+trap 'zuvaro devnet down --dir "$devnet" >/dev/null 2>&1 || true; rm -rf "$work"' EXIT
+
+export SOFTHSM2_CONF=$work/softhsm2.conf ZUVARO_TEST_PKCS11_MODULE=/usr/lib/softhsm/libsofthsm2.so
+mkdir "$work/tokens"
+echo "directories.tokendir = $work/tokens" >"$SOFTHSM2_CONF"
+softhsm2-util --init-token --free --label zuvaro --pin 123456 --so-pin 654321
+go test -count 1 ./crypto/pkcs11key
+
+echo 123456 >"$work/pin"
+uri="pkcs11:token=zuvaro;object=firm00?module-path=$ZUVARO_TEST_PKCS11_MODULE&pin-source=$work/pin"
+public_key=$(zuvaro key generate "$uri")
+[[ $(zuvaro key show "$uri") == "$public_key" ]]
+
+zuvaro devnet up --dir "$devnet" ${BASE_PORT:+--base-port "$BASE_PORT"}
+zuvaro firm set-keys "$public_key=admin,submit,read" --firm firm00 --devnet "$devnet"
+zuvaro account open 190=USD --firm firm00 --key "$uri" --devnet "$devnet"
+rm "$devnet/keys/firm00.key"
+sed -i "s|keys/firm00.key|${uri//&/\\&}|" "$devnet/client.toml"
+for _ in 1 2; do
+  zuvaro transfer submit examples/payments/payments.csv --devnet "$devnet"
+done
+zuvaro account get 201 --devnet "$devnet" --json | grep '"balance": "1001250.00"'
+
+zuvaro governance propose --genesis "$devnet/genesis.json" --title Upgrade --stop-for-upgrade next=100000 --out "$work/proposal.json"
+zuvaro governance sign "$work/proposal.json" --firm firm00 --key "$uri"
+for firm in firm01 firm02; do
+  zuvaro governance sign "$work/proposal.json" --firm "$firm" --key "$devnet/keys/$firm.key"
+done
+zuvaro governance submit "$work/proposal.json" --firm firm00 --devnet "$devnet" # Three of four votes are needed.

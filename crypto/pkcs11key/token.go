@@ -1,0 +1,228 @@
+//go:build cgo
+
+package pkcs11key
+
+import (
+	stdcrypto "crypto"
+	"crypto/ed25519"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/miekg/pkcs11"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+)
+
+// The Ed25519 mechanisms of PKCS #11 3.0.
+const (
+	mechanismGenerateEdwardsKey = 0x1055
+	mechanismEdDSA              = 0x1057
+)
+
+var (
+	ed25519Identifier = asn1.ObjectIdentifier{1, 3, 101, 112}
+	// initializationMutex serializes C_Initialize, which is not safe for concurrent use.
+	initializationMutex sync.Mutex
+)
+
+// tokenKey is a key with its own session, which runs one operation at a time. It implements crypto.Signer.
+type tokenKey struct {
+	uri       keyURI
+	module    *pkcs11.Ctx
+	publicKey ed25519.PublicKey
+
+	mutex sync.Mutex
+	// session is 0, the invalid handle, while none is open.
+	session pkcs11.SessionHandle
+	handle  pkcs11.ObjectHandle
+	// refusedPIN is not sent again, because a token locks itself after a few failed logins.
+	refusedPIN string
+}
+
+func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err error) {
+	k := &tokenKey{uri: uri}
+	if k.module, err = loadModule(uri["module-path"]); err != nil {
+		return nil, err
+	}
+	if err = k.openSession(); err == nil && isNew {
+		err = k.generateKeyPair()
+	}
+	if err == nil {
+		k.handle, err = k.findObject(pkcs11.CKO_PRIVATE_KEY)
+	}
+	if err == nil {
+		k.publicKey, err = k.readPublicKey()
+	}
+	if err == nil {
+		key, err = crypto.NewExternalEd25519Key(k)
+	}
+	if err == nil {
+		// This fails for a key of another curve, and for a public key of another pair.
+		_, err = key.TrySign([]byte("zuvaro/key-check/v1"))
+	}
+	if err != nil {
+		k.closeSession()
+		return nil, err
+	}
+	return key, nil
+}
+
+func loadModule(path string) (*pkcs11.Ctx, error) {
+	initializationMutex.Lock()
+	defer initializationMutex.Unlock()
+	module := pkcs11.New(path)
+	if module == nil {
+		return nil, fmt.Errorf("module-path %q cannot be loaded as a PKCS #11 library", path)
+	}
+	if err := module.Initialize(); err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
+		return nil, fmt.Errorf("initialize %s: %w", path, err)
+	}
+	return module, nil
+}
+
+func (k *tokenKey) findSlot() (uint, error) {
+	slots, err := k.module.GetSlotList(true)
+	if err != nil {
+		return 0, fmt.Errorf("list the tokens: %w", err)
+	}
+	isMatch := func(name, value string) bool { return k.uri[name] == "" || k.uri[name] == value }
+	var matches []uint
+	for _, slot := range slots {
+		if info, err := k.module.GetTokenInfo(slot); err == nil && info.Flags&pkcs11.CKF_TOKEN_INITIALIZED != 0 && isMatch("token", info.Label) &&
+			isMatch("serial", info.SerialNumber) && isMatch("manufacturer", info.ManufacturerID) && isMatch("model", info.Model) {
+			matches = append(matches, slot)
+		}
+	}
+	if len(matches) != 1 {
+		return 0, fmt.Errorf("%d tokens match the URI's token, serial, manufacturer and model, expected 1", len(matches))
+	}
+	return matches[0], nil
+}
+
+func (k *tokenKey) openSession() error {
+	pin, err := k.uri.readPIN()
+	if err != nil {
+		return fmt.Errorf("read pin-source: %w", err)
+	}
+	if pin == "" || pin == k.refusedPIN {
+		return errors.New("the PIN is empty, or the token has refused it before")
+	}
+	slot, err := k.findSlot()
+	if err != nil {
+		return err
+	}
+	if k.session, err = k.module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION); err != nil {
+		k.session = 0
+		return fmt.Errorf("open a session: %w", err)
+	}
+	if err = k.module.Login(k.session, pkcs11.CKU_USER, pin); err == nil || errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
+		return nil
+	}
+	if errors.Is(err, pkcs11.Error(pkcs11.CKR_PIN_INCORRECT)) {
+		k.refusedPIN = pin
+	}
+	return fmt.Errorf("log in: %w", err)
+}
+
+func (k *tokenKey) closeSession() {
+	if k.session != 0 {
+		_ = k.module.CloseSession(k.session) // It fails for a session that the token has dropped.
+		k.session = 0
+	}
+}
+
+// buildTemplate returns attributes, followed by those that identify the key.
+func (k *tokenKey) buildTemplate(attributes ...*pkcs11.Attribute) []*pkcs11.Attribute {
+	for name, attributeType := range map[string]uint{"object": pkcs11.CKA_LABEL, "id": pkcs11.CKA_ID} {
+		if value := k.uri[name]; value != "" {
+			attributes = append(attributes, pkcs11.NewAttribute(attributeType, value))
+		}
+	}
+	return attributes
+}
+
+// listObjects returns at most two objects.
+func (k *tokenKey) listObjects(attributes ...*pkcs11.Attribute) ([]pkcs11.ObjectHandle, error) {
+	if err := k.module.FindObjectsInit(k.session, k.buildTemplate(attributes...)); err != nil {
+		return nil, err
+	}
+	objects, _, err := k.module.FindObjects(k.session, 2)
+	return objects, errors.Join(err, k.module.FindObjectsFinal(k.session))
+}
+
+func (k *tokenKey) findObject(class uint) (pkcs11.ObjectHandle, error) {
+	objects, err := k.listObjects(pkcs11.NewAttribute(pkcs11.CKA_CLASS, class))
+	if err != nil {
+		return 0, err
+	}
+	if len(objects) != 1 {
+		return 0, errors.New("the URI's object and id do not match exactly one private key and one public key")
+	}
+	return objects[0], nil
+}
+
+func (k *tokenKey) generateKeyPair() error {
+	if objects, err := k.listObjects(); err != nil {
+		return err
+	} else if len(objects) > 0 {
+		return errors.New("the token already has such an object")
+	}
+	curve, err := asn1.Marshal(ed25519Identifier)
+	if err != nil {
+		return err
+	}
+	newAttribute := pkcs11.NewAttribute
+	_, _, err = k.module.GenerateKeyPair(k.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismGenerateEdwardsKey, nil)},
+		k.buildTemplate(newAttribute(pkcs11.CKA_TOKEN, true), newAttribute(pkcs11.CKA_EC_PARAMS, curve)),
+		k.buildTemplate(newAttribute(pkcs11.CKA_TOKEN, true), newAttribute(pkcs11.CKA_PRIVATE, true), newAttribute(pkcs11.CKA_SIGN, true),
+			newAttribute(pkcs11.CKA_SENSITIVE, true), newAttribute(pkcs11.CKA_EXTRACTABLE, false)))
+	return err
+}
+
+func (k *tokenKey) readPublicKey() (point []byte, err error) {
+	handle, err := k.findObject(pkcs11.CKO_PUBLIC_KEY)
+	if err != nil {
+		return nil, err
+	}
+	attributes, err := k.module.GetAttributeValue(k.session, handle, []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_POINT, nil)})
+	if err != nil {
+		return nil, fmt.Errorf("read the point of an Ed25519 key: %w", err)
+	}
+	// Some tokens, SoftHSM among them, wrap the point in a DER octet string.
+	if point = attributes[0].Value; len(point) != ed25519.PublicKeySize {
+		_, err = asn1.Unmarshal(attributes[0].Value, &point)
+	}
+	return point, err
+}
+
+func (k *tokenKey) Public() stdcrypto.PublicKey { return k.publicKey }
+
+// Sign tries once more in a new session after a failure, because a restart of the token ends its sessions.
+func (k *tokenKey) Sign(_ io.Reader, message []byte, _ stdcrypto.SignerOpts) (signature []byte, err error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.session != 0 {
+		if signature, err = k.signInSession(message); err == nil {
+			return signature, nil
+		}
+		k.closeSession()
+	}
+	if err = k.openSession(); err == nil {
+		k.handle, err = k.findObject(pkcs11.CKO_PRIVATE_KEY)
+	}
+	if err != nil {
+		k.closeSession()
+		return nil, err
+	}
+	return k.signInSession(message)
+}
+
+func (k *tokenKey) signInSession(message []byte) ([]byte, error) {
+	if err := k.module.SignInit(k.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, k.handle); err != nil {
+		return nil, err
+	}
+	return k.module.Sign(k.session, message)
+}
