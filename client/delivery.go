@@ -239,7 +239,8 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		a.node.checkFailureTime.advanceTo(time.Now())
 	}
 	// A node whose window is full keeps the batch while it proves its progress. Another one would add to the firm's backlog.
-	if code != zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED || !d.stalls.isDelivering(a.node) || time.Since(d.signingTime) > maxQueueFactor*d.stalls.getReceiptTimeout() {
+	isBusy := code == zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED && d.stalls.isDelivering(a.node, d.chain.getHeight())
+	if !isBusy || (!a.isAtOwnNode && time.Since(d.signingTime) > maxQueueFactor*d.stalls.getReceiptTimeout()) {
 		d.recordLatestNode(a.node)
 	}
 	if isPermanent(err) || errors.Is(err, ErrUnauthorized) {
@@ -319,6 +320,7 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 		return
 	}
 	d.markDone(batch)
+	a.node.receiptHeight.Store(uint64(header.Context.Height))
 	d.stalls.recordReceipts(a, &d.queue.commits, d.signingTime)
 	if !d.isBacklog {
 		d.linger.recordInclusion(header, d.startTime, batch.rowCount)
@@ -373,7 +375,9 @@ func (d *delivery) abandonStalledAttempts() {
 		if a.isAbandoned() {
 			continue
 		}
-		if a.stall = d.stalls.findStall(a, d.stallCount == 0, a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight); a.isAbandoned() {
+		// An own node that delivers receipts has a queue. Avoiding it would add a check and an attestation to each batch of a busy firm.
+		hasMissedBlocks := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && (!a.isAtOwnNode || !d.stalls.isDelivering(a.node, verifiedHeight))
+		if a.stall = d.stalls.findStall(a, d.stallCount == 0, hasMissedBlocks); a.isAbandoned() {
 			d.abandonAttempt(a)
 		}
 	}

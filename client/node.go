@@ -58,8 +58,9 @@ type node struct {
 	convictedFirms atomic.Pointer[[]string]
 	downloads      downloadMeter
 	bodyLimit      bodyLimit
-	// receiptTime is when the node last sent the receipts of a batch.
-	receiptTime latestTime
+	// receiptTime is when the node last sent the receipts of a batch, and receiptHeight their height.
+	receiptTime   latestTime
+	receiptHeight atomic.Uint64
 	// checkFailureTime is when its index last failed to decide a batch that was submitted first.
 	checkFailureTime latestTime
 

@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -45,9 +47,10 @@ func (s *stallDetector) getReceiptTimeout() time.Duration {
 	return 2*s.blockInterval + receiptProcessingTime + receiptRoundTripCount*time.Duration(s.pool.networkDelay.Load())
 }
 
-// isDelivering reports whether n has sent receipts within the receipt timeout.
-func (s *stallDetector) isDelivering(n *node) bool {
-	return time.Since(n.receiptTime.getTime()) < s.getReceiptTimeout()
+// isDelivering reports whether n has sent receipts within the receipt timeout, or of one of the last blocks.
+func (s *stallDetector) isDelivering(n *node, verifiedHeight types.Height) bool {
+	receiptHeight := types.Height(n.receiptHeight.Load())
+	return time.Since(n.receiptTime.getTime()) < s.getReceiptTimeout() || (receiptHeight > 0 && verifiedHeight < receiptHeight+overdueBlockCount)
 }
 
 func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow, signingTime time.Time) {
@@ -94,13 +97,15 @@ func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, has
 	age, timeout, progress := time.Since(a.sendTime), s.getReceiptTimeout(), window.getProgress()
 	// Heights alone mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
 	isLate := hasMissedBlocks && age > timeout+a.upload.allowance
+	if a.isAtOwnNode {
+		return isLate
+	}
 	isSmall := window.activeWork.Load() <= smallFirmWork
 	isLoaded := min(time.Since(progress.fullTime), time.Since(progress.lateTime)) < loadMemory
 	if isLoaded || (!isSmall && a.node.receiptTime.getTime().After(a.sendTime)) {
 		isQueueAdvancing := time.Since(progress.receiptTime) < timeout && progress.latestSendTime.Sub(a.sendTime) < timeout
 		return isLate && (!isQueueAdvancing || age > maxQueueFactor*timeout)
 	}
-	// Without a queue, batches commit in order. So one block shows another firm's node that withholds them.
-	// At an own node it more often shows a busy network, and avoiding that node would add a check and an attestation to every batch.
-	return isLate || (isFirst && !a.isAtOwnNode && !a.hasReceipts && s.includedSendTime.getTime().Sub(a.sendTime) > s.pool.getMaxLag(a.node)+a.upload.allowance)
+	// Without a queue, batches commit in order. So one block shows a node that withholds or cannot forward them.
+	return isLate || (isFirst && !a.hasReceipts && s.includedSendTime.getTime().Sub(a.sendTime) > s.pool.getMaxLag(a.node)+a.upload.allowance)
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // stallFixture has an answered attempt, on a chain with blocks of one second.
@@ -133,4 +136,33 @@ func TestLateAnswerRaisesTheSilenceLimitOfItsNodeForAWhile(t *testing.T) {
 		time.Sleep(6 * peakHalfLife)
 		expectLimit(n, 100*time.Millisecond)
 	})
+}
+
+// newDelivery returns the delivery of the fixture's attempt at height 10. Its node has just sent receipts of that height.
+func (f *stallFixture) newDelivery(isAtOwnNode bool) *delivery {
+	c := &Client{pool: f.pool, chain: &chainTracker{height: 10}, stalls: stallDetector{pool: f.pool, blockInterval: time.Second}}
+	f.attempt.isAtOwnNode, f.attempt.overdueHeight, f.attempt.upload.window = isAtOwnNode, 1, new(uploadWindow)
+	f.attempt.node.receiptHeight.Store(10)
+	return &delivery{job: &job{Client: c}, attempts: []*attempt{f.attempt}, signingTime: time.Now()}
+}
+
+func TestOwnNodeKeepsItsBacklogWhileItDeliversReceipts(t *testing.T) {
+	for _, test := range []struct {
+		isOwn, isKept  bool
+		verifiedHeight types.Height
+	}{{isOwn: true, verifiedHeight: 12, isKept: true}, {isOwn: true, verifiedHeight: 13}, {verifiedHeight: 12}} {
+		synctest.Test(t, func(t *testing.T) {
+			admitted, refused := newStallFixture(new(node)), newStallFixture(new(node))
+			waiting, resending := admitted.newDelivery(test.isOwn), refused.newDelivery(test.isOwn)
+			waiting.chain.height, resending.chain.height = test.verifiedHeight, test.verifiedHeight
+			for range 20 {
+				time.Sleep(time.Second)
+				waiting.abandonStalledAttempts()
+			}
+			resending.handleFailure(refused.attempt, refused.attempt.batches[0], &NodeError{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED})
+			if admitted.attempt.isAbandoned() == test.isKept || (len(resending.previousNodes) == 0) != test.isKept {
+				t.Errorf("%+v: the stall is %d, and the resend avoids %d nodes", test, admitted.attempt.stall, len(resending.previousNodes))
+			}
+		})
+	}
 }
