@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -114,6 +115,8 @@ type dispatcher struct {
 
 	mutex                     sync.Mutex
 	lingerTimer, releaseTimer *time.Timer
+	// No entry lingers while suspensionCount is positive.
+	suspensionCount atomic.Int64
 }
 
 // addEntry fails only after the end of the lifetime.
@@ -124,12 +127,20 @@ func (d *dispatcher) addEntry(e *entry) error {
 		return context.Cause(d.lifetime)
 	}
 	q := e.queue
-	if q.lingering, q.lingeringCount = append(q.lingering, e), q.lingeringCount+e.countReferences(); q.lingeringCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) {
+	if q.lingering, q.lingeringCount = append(q.lingering, e), q.lingeringCount+e.countReferences(); q.lingeringCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) ||
+		d.suspensionCount.Load() > 0 {
 		d.dispatchLingeringEntries(q)
 	} else if d.lingerTimer == nil {
 		d.lingerTimer = time.AfterFunc(d.getLinger(), d.endLinger)
 	}
 	return nil
+}
+
+// suspendLinger ends the linger, and allows none until resume. A flush also waits for the entries that are about to be added.
+func (d *dispatcher) suspendLinger() (resume func()) {
+	d.suspensionCount.Add(1)
+	d.endLinger()
+	return func() { d.suspensionCount.Add(-1) }
 }
 
 func (d *dispatcher) endLinger() {

@@ -72,3 +72,37 @@ func TestSignedBatchesWaitAfterTheWindowHasShrunk(t *testing.T) {
 		t.Errorf("sentWork is %d without an attempt", queue.commits.sentWork.Load())
 	}
 }
+
+// newCountingDispatcher returns a dispatcher with two queues and a linger of an hour, which counts the entries that it starts.
+func newCountingDispatcher(t *testing.T, startedCount *int) *dispatcher {
+	return &dispatcher{
+		lifetime: t.Context(), options: &Options{MaxBatch: 1, Timeout: time.Minute},
+		queues:    []*firmQueue{newFirmQueue(nil, new(latestTime), 1), newFirmQueue(nil, new(latestTime), 1)},
+		getLinger: func() time.Duration { return time.Hour }, startJob: func(entries []*entry, _ bool) { *startedCount += len(entries) },
+	}
+}
+
+func TestRowThatIsAddedDuringAFlushDoesNotLinger(t *testing.T) {
+	startedCount := 0
+	d := newCountingDispatcher(t, &startedCount)
+	resume := d.suspendLinger()
+	_ = d.addEntry(&entry{rows: make([]row, 1), queue: d.queues[0]})
+	resume()
+	if _ = d.addEntry(&entry{rows: make([]row, 1), queue: d.queues[0]}); startedCount != 1 {
+		t.Errorf("%d rows have started, expected only the first", startedCount)
+	}
+	d.endLinger()
+}
+
+func TestRowsOfABusyFirmDoNotEndTheLingerOfAnother(t *testing.T) {
+	startedCount := 0
+	d := newCountingDispatcher(t, &startedCount)
+	d.queues[1].uploads.limit = 1 << 20
+	for index := range 1 + maxJobBatches {
+		_ = d.addEntry(&entry{rows: make([]row, 1), queue: d.queues[min(index, 1)]})
+	}
+	if startedCount != maxJobBatches || len(d.queues[0].lingering) != 1 {
+		t.Errorf("%d rows have started and %d of the quiet firm linger, expected %d and 1", startedCount, len(d.queues[0].lingering), maxJobBatches)
+	}
+	d.endLinger()
+}

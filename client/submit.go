@@ -90,7 +90,7 @@ func waitForResults(ctx context.Context, submit func(done func([]Result)) error)
 
 // Flush ends the linger and waits until every submitted row has its result. Submit blocks meanwhile.
 func (c *Client) Flush(ctx context.Context) error {
-	c.dispatcher.endLinger()
+	defer c.dispatcher.suspendLinger()()
 	if err := c.capacity.Acquire(ctx, int64(c.options.MaxPending)); err != nil {
 		return err
 	}
