@@ -69,6 +69,7 @@ func (f *forger) aggregate(statement types.Statement, signatures []crypto.BLSSig
 // forgeCommit returns a copy of proof whose header alter has changed and signers have precommitted.
 func (f *forger) forgeCommit(proof *verify.ProofFile, signers []int, alter func(*types.Header)) *verify.ProofFile {
 	forged := *proof
+	forged.Parent = nil
 	alter(&forged.Header)
 	forged.Commit = f.sign(forged.Header.GetStatement(types.Precommit, proof.Commit.Round), signers...).GetCertificate()
 	return &forged
