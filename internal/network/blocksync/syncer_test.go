@@ -39,7 +39,7 @@ func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
 	}
 	cluster := newTestCluster(t, 1, 2, 10)
 	// Only version 1 history can hold such a block: version 2 bounds its rows.
-	cluster.chain.Genesis.Version = 1
+	cluster.chain.Genesis.Version, cluster.chain.Genesis.Parameters.MaxBlockBytes = 1, 16<<20
 	cluster.chain.ID, cluster.reference = cluster.chain.Genesis.GetChainID(), cluster.chain.NewState()
 	server, key, genesis := cluster.startNode(0, nil), modelchain.GetFirmKey(0), cluster.chain.Genesis
 	// A group that settles when it is posted repeats the action's reference in the outcome of each row.
