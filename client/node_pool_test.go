@@ -36,7 +36,7 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 	farOwn, own, secondOwn := newMeasuredNode("own", 80*ms), newMeasuredNode("own", 9*ms), newMeasuredNode("own", 2*ms)
 	far, near, secondNear := newMeasuredNode("far", 40*ms), newMeasuredNode("near", ms), newMeasuredNode("second", ms)
 	c := &Client{pool: &nodePool{nodes: []*node{farOwn, own, secondOwn, far, new(node), near, secondNear}}}
-	c.stalls.pool = c.pool
+	c.stalls.pool, c.stalls.blockInterval = c.pool, time.Minute
 	f := &firm{ownNodes: c.pool.nodes[:3], queue: newFirmQueue(nil, nil, 1)}
 	requireSelection := func(activeWork int64, expected ...*node) {
 		t.Helper()
@@ -67,8 +67,11 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 	own.markDown(0)
 	secondOwn.avoidAsEntry()
 	requireSelection(0, farOwn)
+	requireSelection(1<<20, own) // A large backlog waits for the receipt timeout.
 	farOwn.markDown(0)
 	requireSelection(0, near, secondNear)
+	own.downTime, farOwn.downTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)
+	requireSelection(1<<20, near, secondNear)
 	near.markDown(0)
 	secondNear.markDown(0)
 	requireSelection(0, far)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -123,4 +124,26 @@ func TestServerAttestsNothingWithoutTheReferenceFile(t *testing.T) {
 	if message := <-responses; !slices.Equal(message, encodeHeader(declineKind, 7)) {
 		t.Errorf("response = %x, expected a decline", message)
 	}
+}
+
+func TestSilentOwnValidatorDelaysOnlyTheFirstAttestation(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: testFirmCount, Protocol: types.Protocol4})
+	batches := []*types.Batch{fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a"))}
+	network := &attesterNetwork{behaviors: [testFirmCount]attesterBehavior{staysSilent}}
+	network.service = NewService(Config{Local: Local{State: fixture.NewState()}, Network: network, NodeKey: followerKey})
+	synctest.Test(t, func(t *testing.T) {
+		expectVerdict := func(expectedDelay time.Duration, expectedCount int) {
+			t.Helper()
+			startTime := time.Now()
+			verdict := chaintest.Must(network.service.FetchAttestations(t.Context(), 0, batches))
+			if time.Since(startTime) != expectedDelay || len(verdict.Attestations) != expectedCount {
+				t.Errorf("got %d attestations after %s, expected %d after %s", len(verdict.Attestations), time.Since(startTime), expectedCount, expectedDelay)
+			}
+		}
+		expectVerdict(hedgeDelay, 3)
+		expectVerdict(0, 3)
+		network.behaviors[0] = attests
+		expectVerdict(0, 3) // The own validator is asked together with the others, and answers last.
+		expectVerdict(0, 1)
+	})
 }

@@ -100,7 +100,7 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 	return nil
 }
 
-// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own; its others, and the
+// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own that is not silent; its others, and the
 // assigned nodes of enough random firms to decide; the remaining assigned nodes; and the other nodes, which may have
 // kept an earlier assignment.
 func (s *Service) listTiers(count *responders) [][]*types.Validator {
@@ -127,9 +127,21 @@ func (s *Service) listTiers(count *responders) [][]*types.Validator {
 			hasEnoughWitnesses = count.rule.IsMetBy(witnessFirms, 0)
 		}
 	}
-	firstCount := min(len(own), 1)
-	tiers := [][]*types.Validator{own[:firstCount], append(witnesses, own[firstCount:]...), assigned, unassigned}
+	var first []*types.Validator
+	if index := slices.IndexFunc(own, func(validator *types.Validator) bool { return !s.isSilent(validator.NodeKey) }); index >= 0 {
+		first = []*types.Validator{own[index]}
+		own = slices.Delete(own, index, index+1)
+	}
+	tiers := [][]*types.Validator{first, append(witnesses, own...), assigned, unassigned}
 	return slices.DeleteFunc(tiers, func(tier []*types.Validator) bool { return len(tier) == 0 })
+}
+
+// isSilent reports whether peer has left a request without a response for hedgeDelay, and has sent none since.
+func (s *Service) isSilent(peer transport.PeerID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	askTime, isAsked := s.askTimes[peer]
+	return isAsked && time.Since(askTime) >= hedgeDelay
 }
 
 func (s *Service) openLookup(candidateCount int) (id uint64, open *lookup) {
@@ -149,6 +161,9 @@ func (s *Service) closeLookup(id uint64) {
 func (s *Service) sendRequest(open *lookup, validator *types.Validator, payload []byte) {
 	s.mutex.Lock()
 	open.unansweredPeers[validator.NodeKey] = validator.Firm
+	if _, isAsked := s.askTimes[validator.NodeKey]; !isAsked {
+		s.askTimes[validator.NodeKey] = time.Now()
+	}
 	s.mutex.Unlock()
 	s.sendMessage(validator.NodeKey, payload)
 }

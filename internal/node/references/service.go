@@ -41,6 +41,8 @@ type Service struct {
 	// lookups holds this node's open requests by id, and queues the requests of each requester.
 	lookups map[uint64]*lookup
 	queues  map[requester]map[queueKey]*peerQueue
+	// askTimes has, for each peer that has not responded since, when it was first asked.
+	askTimes map[transport.PeerID]time.Time
 }
 
 // NewService returns a service, which the caller must close before the index.
@@ -49,7 +51,7 @@ func NewService(config Config) *Service {
 		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: newLookupSlots(),
 		getFollowerGroup: config.Local.State.GetFollowerGroup,
 		// A random first id keeps a late answer from matching a request that was made after a restart.
-		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{},
+		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{}, askTimes: map[transport.PeerID]time.Time{},
 	}
 	s.lifetime, s.stopWorkers = context.WithCancel(context.Background())
 	return s
@@ -86,6 +88,7 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	delete(s.askTimes, peer)
 	if open := s.lookups[id]; open != nil {
 		if firm, isAsked := open.unansweredPeers[peer]; isAsked {
 			delete(open.unansweredPeers, peer)
