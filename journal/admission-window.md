@@ -90,6 +90,5 @@ Their rows name no real credit account and were not checked against a model, so 
 
 ¹ Other work gave the machine a load average of 70 to 95, which halved the raw goodput.
 
-The last two rows miss the targets by more than that explains, and the cause is not established. In the first, heights took 1.03 s and the validators' cores were full,
-so the time went into work that did not commit. A client for several firms spreads each firm over many foreign nodes, which costs attestations,
-small bundles and copies, and the cold window admits about 10 s of work. Those are the first suspects. In runs that probed it, the p99 after the load was 1.0 s.
+The last two rows missed the targets because of [false alarms in the SDK](false-alarms-in-overload.md), which has the later figures.
+In runs that probed it, the p99 after the load was 1.0 s.
