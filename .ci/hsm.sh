@@ -33,10 +33,11 @@ zuvaro firm set-keys "$public_key=admin,submit,read" --firm firm00 --devnet "$de
 zuvaro account open 190=USD --firm firm00 --key "$uri" --devnet "$devnet"
 rm "$devnet/keys/firm00.key"
 sed -i "s|keys/firm00.key|${uri//&/\\&}|" "$devnet/client.toml"
+bash examples/gateway/run.sh "$devnet"
 for _ in 1 2; do
   zuvaro transfer submit examples/payments/payments.csv --devnet "$devnet"
 done
-zuvaro account get 201 --devnet "$devnet" --json | grep '"balance": "1001250.00"'
+zuvaro account get 202 --devnet "$devnet" --json | grep '"balance": "1010800.00"'
 
 zuvaro governance propose --genesis "$devnet/genesis.json" --title Upgrade --stop-for-upgrade next=100000 --out "$work/proposal.json"
 zuvaro governance sign "$work/proposal.json" --firm firm00 --key "$uri"

@@ -85,20 +85,28 @@ func requireReference(command *cobra.Command) *cobra.Command {
 	return command
 }
 
+// selectFirmKey returns the key of firm or, if that is empty, the only firm key. It modifies keys.
+func selectFirmKey(keys []client.FirmKey, firm string) (client.FirmKey, error) {
+	keys = slices.DeleteFunc(keys, func(key client.FirmKey) bool { return key.Firm == "" || (firm != "" && key.Firm != firm) })
+	if len(keys) > 1 && firm == "" {
+		return client.FirmKey{}, fmt.Errorf("the config has %d firm keys; select the acting firm, such as --firm %s", len(keys), keys[0].Firm)
+	}
+	if len(keys) != 1 {
+		return client.FirmKey{}, fmt.Errorf("the config has %d keys for --firm %q, expected 1", len(keys), firm)
+	}
+	return keys[0], nil
+}
+
 // openClient opens a client that holds only the acting key, which therefore also authorizes its reads.
 func (r *actionRun) openClient() error {
 	config, err := r.clientFlags.loadConfig()
 	if err != nil {
 		return err
 	}
-	keys := slices.DeleteFunc(config.Keys, func(key client.FirmKey) bool { return key.Firm == "" || (r.firm != "" && key.Firm != r.firm) })
-	if len(keys) > 1 && r.firm == "" {
-		return fmt.Errorf("the config has %d firm keys; select the acting firm, such as --firm %s", len(keys), keys[0].Firm)
+	if r.key, err = selectFirmKey(config.Keys, r.firm); err != nil {
+		return err
 	}
-	if len(keys) != 1 {
-		return fmt.Errorf("the config has %d keys for --firm %q, expected 1", len(keys), r.firm)
-	}
-	if r.key = keys[0]; r.keyPath != "" {
+	if r.keyPath != "" {
 		if r.key.PrivateKey, err = keyfile.OpenFirmKey(r.keyPath); err != nil {
 			return err
 		}

@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 		newDevnetCommand(),
 		newFeedCommand(),
 		newFollowerCommand(),
+		newGatewayCommand(),
 		newEvidenceCommand(),
 		newAssetCommand(), newBondCommand(), newFirmCommand(), newFoundingCommand(),
 		newGovernanceCommand(), newGroupCommand(), newKeyCommand(), newValidatorCommand(),

@@ -10,7 +10,8 @@ import (
 func TestUsageErrorsExitWithTwoAndNameTheCause(t *testing.T) {
 	directory := t.TempDir()
 	for commandLine, expectedCause := range map[string]string{
-		"settle":                      "unknown command",
+		"settle": "unknown command",
+		"gateway --devnet DIR --token-file DIR/t --listen :7410": "needs --tls-certificate",
 		"devnet start":                "unknown command",
 		"node":                        `"home" not set`,
 		"node --home DIR":             "config.toml",

@@ -7,14 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -43,6 +46,7 @@ type transferSubmission struct {
 	resultsPath       string
 	receiptsDirectory string
 	receiptSetPath    string
+	agentsPath        string
 	layoutFlags       *layoutFlags
 	isDryRun          bool
 }
@@ -50,7 +54,7 @@ type transferSubmission struct {
 func newTransferSubmitCommand() *cobra.Command {
 	s := new(transferSubmission)
 	s.command = &cobra.Command{
-		Use:   "submit CSV",
+		Use:   "submit FILE",
 		Short: "Validate a payment file, then settle it; a rerun pays nothing twice",
 		Long: `Validates a whole payment file, then settles it. The file has the columns debit_account,
 credit_account, amount, asset and reference, and optionally group. A row whose reference was
@@ -59,11 +63,13 @@ executed before returns that first outcome, so after any interruption, run the s
 Nothing is guessed: declare an export's other columns, comments and placeholders by flags, or once
 in a table [layouts.NAME] of the client config. A refusal prints the flag and the line to add.
 
+With --agents, FILE is one ISO 20022 message: a pacs.008, pacs.009 or pacs.004.
+
 Exit status 0: every row settled, now or earlier.
 Exit status 1: some rows did not settle, or their outcome is unknown.
 Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: cobra.FixedCompletions([]string{"csv", "tsv", "txt"}, cobra.ShellCompDirectiveFilterFileExt),
+		ValidArgsFunction: cobra.FixedCompletions([]string{"csv", "tsv", "txt", "xml"}, cobra.ShellCompDirectiveFilterFileExt),
 		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
 	}
 	s.clientFlags = addClientFlags(s.command, 0)
@@ -72,7 +78,11 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
 	addFileFlag(s.command, &s.receiptSetPath, "receipt-set", receiptSetExtension, "write all receipts as one compact set to this `FILE`")
 	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
+	addFileFlag(s.command, &s.agentsPath, agentsFlag, "toml", "read an ISO 20022 message, with the account of each agent and currency in this `FILE`")
 	s.layoutFlags = addLayoutFlags(s.command)
+	for _, name := range []string{"layout", tablefile.ExpectRowsFlag, tablefile.ExpectTotalFlag} {
+		s.command.MarkFlagsMutuallyExclusive(agentsFlag, name)
+	}
 	return s.command
 }
 
@@ -94,6 +104,24 @@ func (s *transferSubmission) submitFile(path string) error {
 	return errors.Join(err, c.Close())
 }
 
+func (s *transferSubmission) readFile(path string, options tablefile.Options, keys []client.FirmKey) (*payment.File, error) {
+	if s.agentsPath == "" {
+		if strings.EqualFold(filepath.Ext(path), ".xml") {
+			return nil, fmt.Errorf("%s: an ISO 20022 message needs --%s FILE, with the account of each agent", path, agentsFlag)
+		}
+		return payment.ReadFile(path, options, keys)
+	}
+	agents, err := iso20022.ReadAgents(s.agentsPath)
+	if err != nil {
+		return nil, err
+	}
+	file, err := payment.ReadMessageFile(path, agents, options, keys)
+	if options.IsAssetListPartial && errors.Is(err, iso20022.ErrUnknownAsset) {
+		err = fmt.Errorf("%w in its genesis, and no node answered", err)
+	}
+	return file, err
+}
+
 // validateFile reports a fault in the file before it reports that no node answers.
 func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.Config, path string) (*payment.File, error) {
 	options, err := s.layoutFlags.buildOptions(clientConfig.Layouts)
@@ -111,7 +139,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 		assets = devnet.ListAssets(clientConfig.Genesis)
 	}
 	options.Assets, options.IsAssetListPartial = assets, networkErr != nil
-	file, err := payment.ReadFile(path, options, clientConfig.Keys)
+	file, err := s.readFile(path, options, clientConfig.Keys)
 	if err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", s.layoutFlags.addLayoutAdvice(err)))
 	}

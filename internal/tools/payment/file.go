@@ -20,16 +20,18 @@ type File struct {
 	Rows   []tablefile.TransferRow
 	Layout tablefile.Layout
 
+	// messageDefinition is the type of an ISO 20022 message, and empty for a table.
+	messageDefinition  string
 	declaredAssets     []types.Asset
 	isAssetListPartial bool
 	// owners holds the debit accounts that exist; it is nil before FindOwners.
 	owners map[types.AccountID]string
-	// firms are the firms that can sign. A single one also signs for a debit account that it does not know.
+	// firms are the firms that can sign. A single one also signs for a debit account that it does not know, except
+	// in a message, where that would use up a UETR which the firm may need for its own leg of the payment.
 	firms []string
 }
 
-// ReadFile reads and validates a payment file, to be signed with keys.
-func ReadFile(path string, options tablefile.Options, keys []client.FirmKey) (*File, error) {
+func newFile(path string, options tablefile.Options, keys []client.FirmKey) (*File, error) {
 	file := &File{Path: path, declaredAssets: options.Assets, isAssetListPartial: options.IsAssetListPartial}
 	for _, key := range keys {
 		if key.Firm != "" && !slices.Contains(file.firms, key.Firm) {
@@ -38,6 +40,15 @@ func ReadFile(path string, options tablefile.Options, keys []client.FirmKey) (*F
 	}
 	if len(file.firms) == 0 {
 		return nil, errors.New("the client config has no firm key to sign with")
+	}
+	return file, nil
+}
+
+// ReadFile reads and validates a payment file, to be signed with keys.
+func ReadFile(path string, options tablefile.Options, keys []client.FirmKey) (*File, error) {
+	file, err := newFile(path, options, keys)
+	if err != nil {
+		return nil, err
 	}
 	return tablefile.ReadFile(path, options, func(input io.Reader, options tablefile.Options) (_ *File, err error) {
 		file.Rows, file.Layout, err = tablefile.ReadPayments(input, options)
@@ -66,7 +77,7 @@ func (f *File) FindOwners(ctx context.Context, c *client.Client) error {
 // getSigner returns "" if the signer is not known. A row's firm is part of its identity, so it must be the same in
 // every run: a guess would change once the account is opened, and a rerun would then execute a row that had failed.
 func (f *File) getSigner(debit types.AccountID) string {
-	if owner, isKnown := f.owners[debit]; isKnown || len(f.firms) > 1 {
+	if owner, isKnown := f.owners[debit]; isKnown || len(f.firms) > 1 || (f.messageDefinition != "" && f.owners != nil) {
 		return owner
 	}
 	return f.firms[0]

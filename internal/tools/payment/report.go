@@ -32,8 +32,11 @@ func (f *File) WritePreview(output io.Writer) error {
 		separator = strconv.QuoteRune(f.Layout.Separator)
 	}
 	decimals := map[byte]string{0: "whole amounts", '.': "a decimal point", ',': "a decimal comma"}[f.Layout.DecimalSeparator]
-	fmt.Fprintf(output, "Read with the header on line %d, %s between cells and %s.\nRows: %d. Atomic groups: %d.\n\n",
-		f.Layout.HeaderLine, separator, decimals, len(f.Rows), groupCount)
+	layout := fmt.Sprintf("with the header on line %d, %s between cells and %s", f.Layout.HeaderLine, separator, decimals)
+	if f.messageDefinition != "" {
+		layout = "as " + f.messageDefinition
+	}
+	fmt.Fprintf(output, "Read %s.\nRows: %d. Atomic groups: %d.\n\n", layout, len(f.Rows), groupCount)
 
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ROW\tDEBIT\tCREDIT\tAMOUNT\tASSET\tREFERENCE\tGROUP")

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/gateway"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
+)
+
+const (
+	agentsFlag = "agents"
+	// gatewayTransferTimeout bounds the upload of a request, and the download of its answer.
+	gatewayTransferTimeout = time.Minute
+	gatewayHeaderTimeout   = 10 * time.Second
+	gatewayIdleTimeout     = 2 * time.Minute
+	maxGatewayHeaderBytes  = 16 << 10
+)
+
+// gatewayRun is one run of the gateway.
+type gatewayRun struct {
+	command                     *cobra.Command
+	clientFlags                 *clientFlags
+	firm, listenAddress         string
+	agentsPath, tokenPath       string
+	certificatePath, tlsKeyPath string
+}
+
+func newGatewayCommand() *cobra.Command {
+	r := new(gatewayRun)
+	r.command = &cobra.Command{
+		Use:   "gateway --token-file FILE",
+		Short: "Serve a firm's back office over HTTP, in ISO 20022 and in plain JSON",
+		Long: `Settles pacs.008, pacs.009, pacs.004 and JSON payments with the firm's key, and answers with pacs.002,
+camt.053, camt.054 and receipts. GET /openapi.json describes the interface. The gateway keeps no state:
+after any failure, send the same message to any copy, which pays nothing twice.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return r.runGateway() },
+	}
+	r.clientFlags = addClientFlags(r.command, defaultReadTimeout)
+	r.command.Flags().StringVar(&r.firm, "firm", "", "`NAME` of the paying firm (default: that of the config's only firm key)")
+	r.command.Flags().StringVar(&r.listenAddress, "listen", "127.0.0.1:7410", "`HOST:PORT` to listen on; beyond loopback it needs TLS")
+	addFileFlag(r.command, &r.agentsPath, agentsFlag, "toml", "`FILE` with the account of each agent and currency; ISO 20022 payments need it")
+	r.command.Flags().StringVar(&r.tokenPath, "token-file", "", "`FILE` with one bearer token of a caller on each line")
+	r.command.Flags().StringVar(&r.certificatePath, "tls-certificate", "", "PEM `FILE` with the certificate chain")
+	r.command.Flags().StringVar(&r.tlsKeyPath, "tls-key", "", "PEM `FILE` with the certificate's private key")
+	r.command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	requireFlags(r.command, "token-file")
+	return r.command
+}
+
+// buildServer returns a server whose Addr is resolved, and which has no handler yet.
+func (r *gatewayRun) buildServer() (*http.Server, error) {
+	address, err := net.ResolveTCPAddr("tcp", r.listenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	server := &http.Server{
+		Addr: address.String(), MaxHeaderBytes: maxGatewayHeaderBytes, ReadHeaderTimeout: gatewayHeaderTimeout, IdleTimeout: gatewayIdleTimeout,
+		ReadTimeout: gatewayTransferTimeout + r.clientFlags.timeout, WriteTimeout: 2*gatewayTransferTimeout + r.clientFlags.timeout,
+	}
+	if r.certificatePath == "" {
+		if !address.IP.IsLoopback() {
+			return nil, fmt.Errorf("--listen %s is beyond loopback, so it needs --tls-certificate and --tls-key", r.listenAddress)
+		}
+		return server, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(r.certificatePath, r.tlsKeyPath)
+	server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	return server, err
+}
+
+// openConfig returns a config whose client the caller must close.
+func (r *gatewayRun) openConfig() (config gateway.Config, err error) {
+	if config.Timeout = r.clientFlags.timeout; config.Timeout <= 0 {
+		return config, fmt.Errorf("--timeout is %s, expected a positive duration", config.Timeout)
+	}
+	if config.Tokens, err = gateway.ReadTokens(r.tokenPath); err != nil {
+		return config, err
+	}
+	if r.agentsPath != "" {
+		if config.Agents, err = iso20022.ReadAgents(r.agentsPath); err != nil {
+			return config, err
+		}
+	}
+	clientConfig, err := r.clientFlags.loadConfig()
+	if err != nil {
+		return config, err
+	}
+	key, err := selectFirmKey(clientConfig.Keys, r.firm)
+	if err != nil {
+		return config, err
+	}
+	config.Firm, clientConfig.Keys = key.Firm, []client.FirmKey{key}
+	config.Client, err = client.New(clientConfig, client.Options{Timeout: config.Timeout})
+	return config, err
+}
+
+func (r *gatewayRun) runGateway() (err error) {
+	server, err := r.buildServer()
+	if err != nil {
+		return newUsageError(err)
+	}
+	config, err := r.openConfig()
+	if err != nil {
+		return newUsageError(err)
+	}
+	defer func() { err = errors.Join(err, config.Client.Close()) }()
+	listener, err := new(net.ListenConfig).Listen(r.command.Context(), "tcp", server.Addr)
+	if err != nil {
+		return err
+	}
+	server.Handler = gateway.NewHandler(config)
+	scheme, serve := "http", server.Serve
+	if server.TLSConfig != nil {
+		scheme, serve = "https", func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+	}
+	fmt.Fprintf(r.command.OutOrStdout(), "The gateway of %s listens on %s://%s\n", config.Firm, scheme, listener.Addr())
+	failure := make(chan error, 1)
+	go func() { failure <- serve(listener) }()
+	select {
+	case err := <-failure:
+		return err
+	case <-r.command.Context().Done():
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), config.Timeout+time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx) // A caller whose request is cut off sends it again.
+	return server.Close()
+}

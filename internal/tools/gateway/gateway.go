@@ -1,0 +1,156 @@
+// Package gateway serves a firm's back office over HTTP, in ISO 20022 and in plain JSON. It signs, fails over and
+// verifies receipts through the SDK, and keeps no state: a payment's identity is its reference on the ledger.
+package gateway
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	jsonType = "application/json"
+	xmlType  = "application/xml; charset=utf-8"
+	// maxParsedBytes bounds the messages that are being received and parsed at once.
+	maxParsedBytes = 4 * iso20022.MaxMessageBytes
+)
+
+//go:embed openapi.json
+var openAPIDescription []byte
+
+// Config describes a gateway.
+type Config struct {
+	Client *client.Client
+	// Firm signs every payment. Client must hold its key.
+	Firm   string
+	Agents iso20022.Agents
+	Tokens Tokens
+	// Timeout bounds the wait for the ledger in one request.
+	Timeout time.Duration
+}
+
+type gateway struct {
+	Config
+	parseBudget *semaphore.Weighted
+	// assets and ownAccounts cache what never changes on the ledger: an asset's decimal places and an account's owner.
+	assets      atomic.Pointer[[]types.Asset]
+	ownAccounts sync.Map
+}
+
+// response is the answer of a route. A zero statusCode stands for 200.
+type response struct {
+	statusCode  int
+	contentType string
+	body        []byte
+	nextCursor  string
+}
+
+// requestError refuses a request. Any other error of a route means that the ledger gave no answer.
+type requestError struct {
+	statusCode int
+	error
+}
+
+func newBadRequestError(format string, arguments ...any) error {
+	return &requestError{http.StatusBadRequest, fmt.Errorf(format, arguments...)}
+}
+
+type route struct {
+	pattern string
+	// parameters are the names that the query may have.
+	parameters []string
+	handle     func(*gateway, *http.Request) (response, error)
+}
+
+var routes = []route{
+	{"POST /v1/messages", nil, (*gateway).handleMessage},
+	{"POST /v1/payments", nil, (*gateway).handlePayment},
+	{"GET /v1/payments", []string{"reference"}, (*gateway).handlePaymentLookup},
+	{"GET /v1/receipt", []string{"reference"}, (*gateway).handleReceipt},
+	{"GET /v1/statement", []string{"account", "start", "end", "format"}, (*gateway).handleStatement},
+	{"GET /v1/notifications", []string{"cursor", "format"}, (*gateway).handleNotifications},
+}
+
+// NewHandler returns the HTTP interface that openapi.json describes.
+func NewHandler(config Config) http.Handler {
+	g, mux := &gateway{Config: config, parseBudget: semaphore.NewWeighted(maxParsedBytes)}, http.NewServeMux()
+	g.assets.Store(new([]types.Asset))
+	for _, r := range routes {
+		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			answer, err := g.serveRoute(r, request)
+			if err != nil {
+				answer = newErrorResponse(err)
+			}
+			answer.writeTo(writer)
+		})
+	}
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		response{contentType: jsonType, body: openAPIDescription}.writeTo(writer)
+	})
+	return mux
+}
+
+func (g *gateway) serveRoute(r route, request *http.Request) (response, error) {
+	if !g.Tokens.isAccepted(request.Header.Get("Authorization")) {
+		return response{}, &requestError{http.StatusUnauthorized, errors.New(`expected the header "Authorization: Bearer TOKEN" with a token of the gateway`)}
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return response{}, newBadRequestError("query: %w", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(r.parameters, name) || len(values) > 1 {
+			return response{}, newBadRequestError("the query parameter %.40q is unknown or repeated; expected only %q", name, r.parameters)
+		}
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), g.Timeout)
+	defer cancel()
+	return r.handle(g, request.WithContext(ctx))
+}
+
+func newJSONResponse(statusCode int, value any) response {
+	body, _ := json.Marshal(value) // The values have only strings and booleans.
+	return response{statusCode: statusCode, contentType: jsonType, body: append(body, '\n')}
+}
+
+func newErrorResponse(err error) response {
+	statusCode := http.StatusServiceUnavailable
+	if refusal, isRefusal := errors.AsType[*requestError](err); isRefusal {
+		statusCode = refusal.statusCode
+	} else if errors.Is(err, client.ErrNotFound) {
+		statusCode = http.StatusNotFound
+	}
+	return newJSONResponse(statusCode, map[string]string{"error": err.Error()})
+}
+
+func (r response) writeTo(writer http.ResponseWriter) {
+	header := writer.Header()
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	if r.contentType != "" {
+		header.Set("Content-Type", r.contentType)
+	}
+	if r.nextCursor != "" {
+		header.Set("Zuvaro-Next-Cursor", r.nextCursor)
+	}
+	if r.statusCode == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
+	writer.WriteHeader(max(r.statusCode, http.StatusOK))
+	_, _ = writer.Write(r.body) // A caller that gets no answer sends the request again.
+}

@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxStatementEntries bounds a statement, which is held in memory so that its sum is checked before the first byte is sent.
+const maxStatementEntries = 100_000
+
+type entryReport struct {
+	Position     string    `json:"position"`
+	Time         time.Time `json:"time"`
+	Account      string    `json:"account"`
+	Direction    string    `json:"direction"`
+	Amount       string    `json:"amount"`
+	Asset        string    `json:"asset"`
+	Counterparty string    `json:"counterparty,omitempty"`
+	Firm         string    `json:"firm"`
+	Reference    string    `json:"reference"`
+}
+
+func convertEntries(entries []client.Entry) []entryReport {
+	reports := make([]entryReport, len(entries))
+	for index, entry := range entries {
+		reports[index] = entryReport{
+			Position: iso20022.FormatPosition(entry.Position), Time: entry.Time.UTC(), Account: fmt.Sprint(entry.Account),
+			Direction: (&types.Entry{IsDebit: entry.IsDebit}).GetDirection(), Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(),
+			Firm: entry.Firm, Reference: entry.Reference,
+		}
+		if entry.Counterparty != nil {
+			reports[index].Counterparty = fmt.Sprint(*entry.Counterparty)
+		}
+	}
+	return reports
+}
+
+func parseFormat(query url.Values) (isJSON bool, err error) {
+	format := cmp.Or(query.Get("format"), "xml")
+	if format != "xml" && format != "json" {
+		return false, newBadRequestError("format is %.40q, expected xml or json", format)
+	}
+	return format == "json", nil
+}
+
+func newXMLResponse(body []byte, encodingErr error) (response, error) {
+	if encodingErr != nil {
+		return response{}, &requestError{http.StatusUnprocessableEntity, fmt.Errorf("%w; ask with format=json", encodingErr)}
+	}
+	return response{contentType: xmlType, body: body}, nil
+}
+
+// parseTime returns the zero time for an absent parameter.
+func parseTime(query url.Values, name string) (time.Time, error) {
+	if !query.Has(name) {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if value, err := time.Parse(layout, query.Get(name)); err == nil && value.Unix() > 0 && value.UTC().Year() <= 9999 {
+			return value, nil
+		}
+	}
+	return time.Time{}, newBadRequestError("%s is %.40q, expected a date or an RFC 3339 time after 1970, with %%2B for a plus sign", name, query.Get(name))
+}
+
+func (g *gateway) handleStatement(request *http.Request) (response, error) {
+	ctx, query := request.Context(), request.URL.Query()
+	id, idErr := parseAccountID("account", query.Get("account"))
+	start, startErr := parseTime(query, "start")
+	end, endErr := parseTime(query, "end")
+	isJSON, formatErr := parseFormat(query)
+	if err := cmp.Or(idErr, startErr, endErr, formatErr); err != nil {
+		return response{}, err
+	}
+	if !end.IsZero() && !start.Before(end) {
+		return response{}, newBadRequestError("start is not before end, which is excluded; one day is start=2027-01-31&end=2027-02-01")
+	}
+	if start.After(time.Now()) {
+		return response{}, newBadRequestError("start is in the future, so the opening balance is not known")
+	}
+	if err := g.checkOwnership(ctx, id); err != nil {
+		return response{}, err
+	}
+	source, err := g.Client.GetStatement(ctx, id, client.StatementRange{StartTime: start, EndTime: end}, 0)
+	if err != nil {
+		return response{}, err
+	}
+	statement := iso20022.Statement{Opening: source.Opening, Closing: source.Closing, StartTime: start, EndTime: end, IsProvisional: source.IsProvisional}
+	if end.IsZero() || source.IsProvisional {
+		statement.EndTime = time.Now()
+	}
+	if start.IsZero() {
+		statement.StartTime = slices.MinFunc([]time.Time{g.Client.GetGenesis().Time.ToTime(), statement.EndTime}, time.Time.Compare)
+	}
+	for line, err := range source.ReadLines(ctx) {
+		if err != nil {
+			return response{}, err
+		}
+		if statement.Entries = append(statement.Entries, line.Entry); len(statement.Entries) > maxStatementEntries {
+			return response{}, &requestError{http.StatusUnprocessableEntity, fmt.Errorf("the statement exceeds %d entries; ask for a shorter period", maxStatementEntries)}
+		}
+	}
+	if !isJSON {
+		return newXMLResponse(statement.Encode(time.Now()))
+	}
+	asset := source.Closing.Asset
+	return newJSONResponse(http.StatusOK, map[string]any{
+		"account": fmt.Sprint(id), "asset": asset.GetCode(), "is_provisional": source.IsProvisional, "entries": convertEntries(statement.Entries),
+		"opening_balance": asset.FormatAmount(source.Opening.Balance), "closing_balance": asset.FormatAmount(source.Closing.Balance),
+	}), nil
+}
+
+func parseCursor(query url.Values) (types.Position, error) {
+	if !query.Has("cursor") {
+		return types.Position{}, nil
+	}
+	heightText, indexText, _ := strings.Cut(query.Get("cursor"), ":")
+	height, heightErr := strconv.ParseUint(heightText, 10, 53)
+	index, indexErr := strconv.ParseUint(indexText, 10, 32)
+	if heightErr != nil || indexErr != nil || height == 0 {
+		return types.Position{}, newBadRequestError("cursor is %.40q, expected the header Zuvaro-Next-Cursor of the previous answer", query.Get("cursor"))
+	}
+	return types.Position{Height: types.Height(height), Index: uint32(index)}, nil
+}
+
+func (g *gateway) handleNotifications(request *http.Request) (answer response, err error) {
+	cursor, cursorErr := parseCursor(request.URL.Query())
+	isJSON, formatErr := parseFormat(request.URL.Query())
+	if err := cmp.Or(cursorErr, formatErr); err != nil {
+		return response{}, err
+	}
+	page, err := g.Client.ReadFeed(request.Context(), client.FeedRequest{Firm: g.Firm, Cursor: cursor, Follow: true})
+	if err != nil {
+		return response{}, err
+	}
+	entries := make([]client.Entry, len(page.Entries))
+	for index := range entries {
+		entries[index] = page.Entries[index].Entry
+	}
+	switch {
+	case len(entries) == 0:
+		answer.statusCode = http.StatusNoContent
+	case isJSON:
+		answer = newJSONResponse(http.StatusOK, map[string]any{"entries": convertEntries(entries)})
+	default:
+		answer, err = newXMLResponse(iso20022.EncodeNotification(entries, time.Now()))
+	}
+	answer.nextCursor = iso20022.FormatPosition(page.NextCursor)
+	return answer, err
+}

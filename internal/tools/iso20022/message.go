@@ -1,0 +1,344 @@
+package iso20022
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/big"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const maxIDLength = 35
+
+// ErrUnknownAsset means that a list of assets lacks the asset of a payment.
+var ErrUnknownAsset = errors.New("the ledger has no such asset")
+
+// messageKind names the elements that differ among the supported messages.
+type messageKind struct {
+	rootName, transaction string
+	// idPrefix precedes InstrId, EndToEndId, TxId and UETR.
+	idPrefix string
+	// amount and total are empty for a message that pays nothing.
+	amount, total string
+}
+
+const returnType = "pacs.004"
+
+var (
+	messageKinds = map[string]messageKind{
+		"pacs.008": {"FIToFICstmrCdtTrf", "CdtTrfTxInf", "PmtId/", "IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"},
+		"pacs.009": {"FICdtTrf", "CdtTrfTxInf", "PmtId/", "IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"},
+		returnType: {"PmtRtr", "TxInf", "Orgnl", "RtrdIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"},
+		"pacs.028": {"FIToFIPmtStsReq", "TxInf", "Orgnl", "", ""},
+	}
+	definitionPattern = regexp.MustCompile(`^([a-z]{4}\.\d{3})\.\d{3}\.\d{2}$`)
+	decimalPattern    = regexp.MustCompile(`^\d{1,30}(\.\d{1,30})?$`)
+)
+
+// Message is a pacs.008, pacs.009, pacs.004 or pacs.028 that has been read.
+type Message struct {
+	ID string
+	// Definition is the type and version, such as pacs.009.001.08.
+	Definition string
+	// IsStatusRequest says that the transactions have only identifiers, and pay nothing.
+	IsStatusRequest bool
+	Transactions    []Transaction
+}
+
+// Transaction is one payment, return or status request of a message.
+type Transaction struct {
+	Line int
+	// Reference is the ledger's identity of the transaction.
+	Reference string
+
+	uetr, instructionID, endToEndID, transactionID string
+	// originalID and originalDefinition identify the message that carried the payment. A status request may omit them.
+	originalID, originalDefinition string
+	debitAgent, creditAgent        string
+	amount, currency               string
+}
+
+// messageReader keeps the first refusal, so that its methods need no error results.
+type messageReader struct {
+	messageKind
+	root, header *element
+	isReturn     bool
+	today        string
+	err          error
+}
+
+func (r *messageReader) recordRefusal(e *element, format string, arguments ...any) {
+	if r.err == nil {
+		r.err = fmt.Errorf("line %d: %s: %s", e.line, e.name.Local, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// findElement returns nil if parent is nil or has no element at path. It refuses a repeated element.
+func (r *messageReader) findElement(parent *element, path string) *element {
+	for name := range strings.SplitSeq(path, "/") {
+		if parent == nil {
+			return nil
+		}
+		matches := parent.listChildren(name)
+		if parent = nil; len(matches) > 1 {
+			r.recordRefusal(matches[1], "the element is repeated")
+		} else if len(matches) == 1 {
+			parent = matches[0]
+		}
+	}
+	return parent
+}
+
+func (r *messageReader) readText(parent *element, path string, maxLength int) string {
+	e := r.findElement(parent, path)
+	text := e.getText()
+	if e != nil && (len(e.children) > 0 || utf8.RuneCountInString(text) > maxLength) {
+		r.recordRefusal(e, "expected a text of at most %d characters", maxLength)
+	}
+	return text
+}
+
+// ReadMessage reads one message, alone or in any envelope. It refuses a settlement date after that of now.
+// An error names the line, the element and the cause.
+func ReadMessage(data []byte, now time.Time) (*Message, error) {
+	document, err := parseDocument(data)
+	if err != nil {
+		return nil, err
+	}
+	roots := document.listOutermost(func(e *element) bool {
+		return strings.HasPrefix(e.name.Space, namespacePrefix) && !strings.HasPrefix(e.name.Space, namespacePrefix+"head.") && e.name.Local != "Document"
+	})
+	if len(roots) != 1 {
+		return nil, fmt.Errorf("the input has %d messages in a namespace that starts with %s, expected 1", len(roots), namespacePrefix)
+	}
+	message := &Message{Definition: strings.TrimPrefix(roots[0].name.Space, namespacePrefix)}
+	messageType := definitionPattern.ReplaceAllString(message.Definition, "$1")
+	r := &messageReader{messageKind: messageKinds[messageType], root: roots[0], isReturn: messageType == returnType, today: now.Format(time.DateOnly)}
+	if r.rootName != r.root.name.Local {
+		return nil, fmt.Errorf("line %d: %.40s: the message %.40q is not supported; expected pacs.008, pacs.009, pacs.004 or pacs.028",
+			r.root.line, r.root.name.Local, message.Definition)
+	}
+	r.header, message.IsStatusRequest = r.findElement(r.root, "GrpHdr"), r.amount == ""
+	if message.ID = r.readText(r.header, "MsgId", maxIDLength); message.ID == "" {
+		r.recordRefusal(r.root, "GrpHdr/MsgId is missing")
+	}
+	if !message.IsStatusRequest {
+		r.checkSettlementMethod(document)
+	}
+	if r.readTransactions(message); r.err == nil && !message.IsStatusRequest {
+		r.checkTotals(message.Transactions)
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return message, nil
+}
+
+// checkSettlementMethod refuses a message that describes a payment without asking for its settlement.
+func (r *messageReader) checkSettlementMethod(document *element) {
+	switch method := r.readText(r.header, "SttlmInf/SttlmMtd", maxIDLength); method {
+	case "CLRG", "INDA", "INGA":
+	case "COVE":
+		r.recordRefusal(r.header, "SttlmMtd is COVE, so the message is an advice and moves no money; send its cover, a pacs.009")
+	default:
+		r.recordRefusal(r.root, "GrpHdr/SttlmInf/SttlmMtd is %q, expected CLRG, INDA or INGA", method)
+	}
+	if isGroupReturn := r.readText(r.header, "GrpRtr", maxIDLength); isGroupReturn == "true" || isGroupReturn == "1" {
+		r.recordRefusal(r.header, "GrpRtr is not supported; list each returned payment")
+	}
+	for _, header := range document.listOutermost(func(e *element) bool { return e.name.Local == "AppHdr" }) {
+		if mark := r.readText(header, "CpyDplct", maxIDLength); mark == "COPY" || mark == "CODU" {
+			r.recordRefusal(header, "CpyDplct is %s, so the message is for information and moves no money", mark)
+		}
+	}
+}
+
+func (r *messageReader) readTransactions(message *Message) {
+	elements := r.root.listChildren(r.transaction)
+	if len(elements) == 0 || len(elements) > maxTransactionCount {
+		r.recordRefusal(r.root, "the message has %d %s, expected 1 to %d", len(elements), r.transaction, maxTransactionCount)
+	}
+	// What each transaction inherits is read once, so that the time stays linear in the size of the message.
+	defaults := Transaction{originalID: message.ID, originalDefinition: message.Definition}
+	if message.IsStatusRequest {
+		defaults = Transaction{}
+		r.readOriginalMessage(r.findElement(r.root, "OrgnlGrpInf"), &defaults)
+	} else {
+		r.readSharedFields(r.header, &defaults)
+	}
+	lineByReference := map[string]int{}
+	for _, e := range elements {
+		if r.err != nil {
+			return
+		}
+		transaction := defaults
+		if r.readIdentifiers(e, &transaction); message.IsStatusRequest {
+			r.readStatusRequest(e, &transaction)
+		} else {
+			r.readPayment(e, &transaction)
+			if firstLine, isRepeated := lineByReference[transaction.Reference]; isRepeated {
+				r.recordRefusal(e, "the reference %q is repeated from line %d", transaction.Reference, firstLine)
+			}
+			lineByReference[transaction.Reference] = e.line
+		}
+		if err := types.ValidateReference(transaction.Reference); err != nil {
+			r.recordRefusal(e, "%v", err)
+		}
+		message.Transactions = append(message.Transactions, transaction)
+	}
+}
+
+func (r *messageReader) readIdentifiers(e *element, transaction *Transaction) {
+	transaction.Line, transaction.instructionID = e.line, r.readText(e, r.idPrefix+"InstrId", maxIDLength)
+	transaction.endToEndID, transaction.transactionID = r.readText(e, r.idPrefix+"EndToEndId", maxIDLength), r.readText(e, r.idPrefix+"TxId", maxIDLength)
+	if transaction.uetr = strings.ToLower(r.readText(e, r.idPrefix+"UETR", uetrLength)); !uetrPattern.MatchString(transaction.uetr) {
+		r.recordRefusal(e, "%sUETR is %.40q, expected a UUID of version 4, which identifies the payment on the ledger", r.idPrefix, transaction.uetr)
+	}
+	transaction.Reference = transaction.uetr
+}
+
+func (r *messageReader) readOriginalMessage(original *element, transaction *Transaction) {
+	if original != nil {
+		transaction.originalID, transaction.originalDefinition = r.readText(original, "OrgnlMsgId", maxIDLength), r.readText(original, "OrgnlMsgNmId", maxIDLength)
+	}
+}
+
+func (r *messageReader) readStatusRequest(e *element, transaction *Transaction) {
+	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
+		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
+	}
+}
+
+func (r *messageReader) readPayment(e *element, transaction *Transaction) {
+	if r.isReturn {
+		transaction.instructionID, transaction.transactionID = "", r.readText(e, "RtrId", maxIDLength)
+		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
+	}
+	if r.readSharedFields(e, transaction); transaction.debitAgent == "" || transaction.creditAgent == "" {
+		r.recordRefusal(e, "InstgAgt or InstdAgt is missing, here and in GrpHdr; they select the debit and the credit account")
+	}
+	if request := r.findElement(e, "SttlmTmReq"); request != nil {
+		r.recordRefusal(request, "a settlement time or deadline is not supported; the ledger settles at once")
+	}
+	transaction.amount, transaction.currency = r.readAmount(e, r.amount)
+	if !currencyPattern.MatchString(transaction.currency) {
+		r.recordRefusal(e, "Ccy of %s is %.20q, expected a currency of three upper-case letters", r.amount, transaction.currency)
+	}
+}
+
+// readSharedFields reads the elements that either the group header or a transaction can have.
+func (r *messageReader) readSharedFields(parent *element, transaction *Transaction) {
+	transaction.debitAgent = cmp.Or(r.readAgent(r.findElement(parent, "InstgAgt")), transaction.debitAgent)
+	transaction.creditAgent = cmp.Or(r.readAgent(r.findElement(parent, "InstdAgt")), transaction.creditAgent)
+	if e := r.findElement(parent, "IntrBkSttlmDt"); e != nil {
+		date := e.getText()
+		date = date[:min(len(date), len(time.DateOnly))] // A time zone may follow.
+		if _, err := time.Parse(time.DateOnly, date); err != nil {
+			r.recordRefusal(e, "%q is not a date of the form YYYY-MM-DD", date)
+		} else if date > r.today {
+			r.recordRefusal(e, "%s is after today, %s; the ledger settles at once, so send the message on that day", date, r.today)
+		}
+	}
+}
+
+// readAgent returns "" if agent is nil.
+func (r *messageReader) readAgent(agent *element) string {
+	if agent == nil {
+		return ""
+	}
+	if bic := r.readText(agent, "FinInstnId/BICFI", maxIDLength); bic != "" {
+		return normalizeAgent(bic)
+	}
+	member := r.findElement(agent, "FinInstnId/ClrSysMmbId")
+	name := r.readText(member, "MmbId", maxIDLength)
+	if name == "" {
+		r.recordRefusal(agent, "FinInstnId has neither BICFI nor ClrSysMmbId/MmbId")
+	}
+	if system := cmp.Or(r.readText(member, "ClrSysId/Cd", maxIDLength), r.readText(member, "ClrSysId/Prtry", maxIDLength)); system != "" {
+		name = system + "/" + name
+	}
+	return normalizeAgent(name)
+}
+
+func (r *messageReader) readAmount(parent *element, name string) (amount, currency string) {
+	e := r.findElement(parent, name)
+	if e == nil {
+		r.recordRefusal(parent, "%s is missing", name)
+		return "", ""
+	}
+	if amount = e.getText(); len(e.children) > 0 || !decimalPattern.MatchString(amount) {
+		r.recordRefusal(e, "%.40q is not an unsigned decimal number, such as 1250.00", amount)
+	}
+	return amount, e.currency
+}
+
+// checkTotals compares the control fields of the group header with transactions, whose amounts are valid.
+func (r *messageReader) checkTotals(transactions []Transaction) {
+	text := r.readText(r.header, "NbOfTxs", maxIDLength)
+	if count, err := strconv.Atoi(text); err != nil || count != len(transactions) {
+		r.recordRefusal(r.header, "NbOfTxs is %q, but the message has %d transactions", text, len(transactions))
+	}
+	for _, name := range []string{"CtrlSum", r.total} {
+		if r.findElement(r.header, name) == nil {
+			continue
+		}
+		total, currency := r.readAmount(r.header, name)
+		if r.err != nil {
+			return
+		}
+		difference, _ := new(big.Rat).SetString(total)
+		for _, transaction := range transactions {
+			amount, _ := new(big.Rat).SetString(transaction.amount)
+			if difference.Sub(difference, amount); name == r.total && transaction.currency != currency {
+				r.recordRefusal(r.header, "%s is in %.20q, but the transaction on line %d is in %s", name, currency, transaction.Line, transaction.currency)
+			}
+		}
+		if difference.Sign() != 0 {
+			r.recordRefusal(r.header, "%s is %s, which is not the sum of the transactions", name, total)
+		}
+	}
+}
+
+// ListTransfers returns the transfer of each transaction, from the instructing to the instructed agent.
+func (m *Message) ListTransfers(agents Agents, assets []types.Asset) ([]types.Transfer, error) {
+	if m.IsStatusRequest {
+		return nil, fmt.Errorf("the message is a status request, %s, and holds no payment", m.Definition)
+	}
+	transfers := make([]types.Transfer, len(m.Transactions))
+	for index := range m.Transactions {
+		var err error
+		if transfers[index], err = m.Transactions[index].buildTransfer(agents, assets); err != nil {
+			return nil, fmt.Errorf("line %d: %w", m.Transactions[index].Line, err)
+		}
+	}
+	return transfers, nil
+}
+
+func (t *Transaction) buildTransfer(agents Agents, assets []types.Asset) (transfer types.Transfer, err error) {
+	var hasDebit, hasCredit bool
+	transfer.Debit, hasDebit = agents[t.debitAgent][t.currency]
+	transfer.Credit, hasCredit = agents[t.creditAgent][t.currency]
+	assetIndex := slices.IndexFunc(assets, func(asset types.Asset) bool { return asset.GetCode() == t.currency })
+	switch {
+	case !hasDebit:
+		return transfer, fmt.Errorf("InstgAgt: the agents file has no %s account of %q", t.currency, t.debitAgent)
+	case !hasCredit:
+		return transfer, fmt.Errorf("InstdAgt: the agents file has no %s account of %q", t.currency, t.creditAgent)
+	case transfer.Debit == transfer.Credit:
+		return transfer, fmt.Errorf("InstgAgt and InstdAgt both have the account %d, so the transfer would move nothing", transfer.Debit)
+	case assetIndex < 0:
+		return transfer, fmt.Errorf("the attribute Ccy is %s: %w", t.currency, ErrUnknownAsset)
+	}
+	transfer.Asset, transfer.Reference = assets[assetIndex], t.Reference
+	if transfer.Amount, err = transfer.Asset.ParseAmount(t.amount); err != nil {
+		return transfer, err
+	}
+	return transfer, transfer.Validate()
+}

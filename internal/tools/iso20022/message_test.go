@@ -1,0 +1,155 @@
+package iso20022
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	sampleUETR = "3f2b8c1e-5d47-4a90-b6e3-0c9d7a51f428"
+	debitAgent = "<InstgAgt><FinInstnId><BICFI>AAAAGB2L</BICFI></FinInstnId></InstgAgt>"
+)
+
+var (
+	usd           = chaintest.Must(types.NewAsset("USD", 2))
+	sampleTime    = time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
+	samplePayment = string(chaintest.Must(os.ReadFile("../../../examples/gateway/pacs.009.xml")))
+	sampleReturn  = editPayment("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>R-1</RtrId>",
+		"</PmtId>", "", "UETR", "OrgnlUETR", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt")
+	sampleAgents = Agents{"AAAAGB2LXXX": {"USD": 101, "JPY": 104}, "USABA/011": {"USD": 101}, "BBBBUS33XXX": {"USD": 201, "JPY": 204}}
+)
+
+func editPayment(replacements ...string) string {
+	return strings.NewReplacer(replacements...).Replace(samplePayment)
+}
+
+func wrapPayment(prefix, suffix string) string {
+	return editPayment("<Document", prefix+"<Document", "</Document>", "</Document>"+suffix)
+}
+
+func addToHeader(elements string) string { return editPayment("</GrpHdr>", elements+"</GrpHdr>") }
+
+func readTransfers(text string) ([]types.Transfer, error) {
+	message, err := ReadMessage([]byte(text), sampleTime)
+	if err != nil {
+		return nil, err
+	}
+	return message.ListTransfers(sampleAgents, []types.Asset{usd})
+}
+
+func TestEquivalentMessagesGiveTheSameTransfer(t *testing.T) {
+	expected := types.Transfer{Debit: 101, Credit: 201, Amount: 125000, Asset: usd, Reference: sampleUETR}
+	for name, text := range map[string]string{
+		"plain":               samplePayment,
+		"byte order mark":     "\uFEFF" + strings.ReplaceAll(samplePayment, "\n", "\r\n"),
+		"envelope":            wrapPayment(`<Envelope><AppHdr xmlns="`+namespacePrefix+`head.001.001.02"><CpyDplct>DUPL</CpyDplct></AppHdr>`, "</Envelope>"),
+		"no Document":         editPayment("<Document xmlns=", `<Message xmlns="urn:x" xmlns:p=`, "</Document>", "</Message>", "FICdtTrf", "p:FICdtTrf"),
+		"prefixes":            editPayment("<?", "<?", "</", "</p:", "<", "<p:", "xmlns", "xmlns:p"),
+		"pacs.008":            editPayment("pacs.009.001.08", "pacs.008.001.12", "FICdtTrf", "FIToFICstmrCdtTrf"),
+		"spellings":           editPayment("1250.00", " 1250\n", sampleUETR, strings.ToUpper(sampleUETR), "AAAAGB2L", "AAAAGB2LXXX"),
+		"clearing member":     editPayment("<BICFI>AAAAGB2L</BICFI>", "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>011</MmbId></ClrSysMmbId>"),
+		"agent of the header": editPayment(debitAgent, "", "</GrpHdr>", debitAgent+"</GrpHdr>"),
+		"totals and date":     addToHeader(`<CtrlSum>1250</CtrlSum><TtlIntrBkSttlmAmt Ccy="USD">1250.0</TtlIntrBkSttlmAmt><IntrBkSttlmDt>2027-01-09Z</IntrBkSttlmDt>`),
+		"cover":               editPayment("</Cdtr>", `</Cdtr><UndrlygCstmrCdtTrf><InstdAmt Ccy="EUR">7</InstdAmt></UndrlygCstmrCdtTrf>`),
+	} {
+		if transfers, err := readTransfers(text); err != nil || len(transfers) != 1 || transfers[0] != expected {
+			t.Errorf("%s: the transfers are %v with error %v, expected %v", name, transfers, err, expected)
+		}
+	}
+}
+
+func TestRefusalNamesItsCause(t *testing.T) {
+	transaction := samplePayment[strings.Index(samplePayment, "<CdtTrfTxInf>"):strings.Index(samplePayment, "</FICdtTrf>")]
+	document := samplePayment[strings.Index(samplePayment, "<Document"):]
+	for expectedCause, text := range map[string]string{
+		"0 root elements":                         "",
+		"2 root elements":                         samplePayment + document,
+		"has 2 messages":                          wrapPayment("<Batch>", document+"</Batch>"),
+		"has 0 messages":                          editPayment(namespacePrefix, "urn:x:"),
+		"unexpected EOF":                          samplePayment[:len(samplePayment)-20],
+		"requires UTF-8":                          editPayment("UTF-8", "ISO-8859-1"),
+		"DOCTYPE":                                 wrapPayment(`<!DOCTYPE d [<!ENTITY e "x">]>`, ""),
+		"invalid character entity":                editPayment("MSG-1", "&e;"),
+		"64 levels":                               strings.Repeat("<a>", maxDepth+1),
+		"limit of 33554432 bytes":                 strings.Repeat(" ", MaxMessageBytes+1),
+		"expected 1 to 10000":                     editPayment(transaction, strings.Repeat("<CdtTrfTxInf/>", maxTransactionCount+1)),
+		`"camt.056.001.08" is not supported`:      editPayment("pacs.009", "camt.056"),
+		"advice":                                  editPayment("CLRG", "COVE"),
+		"SttlmMtd is \"\"":                        editPayment("CLRG", ""),
+		"CpyDplct is COPY":                        wrapPayment("<E><AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>", "</E>"),
+		"GrpRtr":                                  addToHeader("<GrpRtr>true</GrpRtr>"),
+		"MsgId is missing":                        editPayment("MSG-1", ""),
+		"line 12: EndToEndId: expected a text":    editPayment("INV-1001", strings.Repeat("x", 36)),
+		"line 10: CdtTrfTxInf: PmtId/UETR":        editPayment(sampleUETR, ""),
+		"is repeated from line 10":                editPayment(transaction, transaction+transaction, "<NbOfTxs>1", "<NbOfTxs>2"),
+		"NbOfTxs is \"2\"":                        editPayment("<NbOfTxs>1", "<NbOfTxs>2"),
+		"CtrlSum is 1250.01":                      addToHeader("<CtrlSum>1250.01</CtrlSum>"),
+		"TtlIntrBkSttlmAmt is in \"EUR\"":         addToHeader(`<TtlIntrBkSttlmAmt Ccy="EUR">1250</TtlIntrBkSttlmAmt>`),
+		"2027-01-10 is after today":               addToHeader("<IntrBkSttlmDt>2027-01-10</IntrBkSttlmDt>"),
+		"SttlmTmReq":                              editPayment("<Dbtr>", "<SttlmTmReq><RjctTm>12:00:00</RjctTm></SttlmTmReq><Dbtr>"),
+		"IntrBkSttlmAmt: the element is repeated": editPayment("<Dbtr>", `<IntrBkSttlmAmt Ccy="USD">1</IntrBkSttlmAmt><Dbtr>`),
+		"Ccy is repeated":                         editPayment(`Ccy="USD"`, `Ccy="USD" Ccy="JPY"`),
+		"\"1,250\" is not an unsigned":            editPayment("1250.00", "1,250"),
+		"more than the 2 decimal places":          editPayment("1250.00", "1250.001"),
+		"amount is 0":                             editPayment("1250.00", "0.00"),
+		"\"GILT30\", expected a currency":         editPayment("USD", "GILT30"),
+		"no such asset":                           editPayment("USD", "JPY"),
+		"InstgAgt or InstdAgt is missing":         editPayment(debitAgent, ""),
+		"no USD account of \"BBBBUS33001\"":       editPayment("BBBBUS33", "BBBBUS33001"),
+		"both have the account 101":               editPayment("BBBBUS33", "AAAAGB2L"),
+	} {
+		if _, err := readTransfers(text); err == nil || !strings.Contains(err.Error(), expectedCause) {
+			t.Errorf("the error is %v, expected %q", err, expectedCause)
+		}
+	}
+}
+
+func TestReturnAndItsStatusRequestHaveOneReference(t *testing.T) {
+	for returnID, expectedSuffix := range map[string]string{
+		"": "/", "R-1": "/R-1", strings.Repeat("a", 27): "/" + strings.Repeat("a", 27), strings.Repeat("a", 35): "#629362afc62c74497caed2272e3",
+	} {
+		request := `<Document xmlns="` + namespacePrefix + `pacs.028.001.03"><FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId>` +
+			`<OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>` + returnID + `</OrgnlTxId><OrgnlUETR>` + sampleUETR + `</OrgnlUETR></TxInf></FIToFIPmtStsReq></Document>`
+		for _, text := range []string{strings.Replace(sampleReturn, "R-1", returnID, 1), request} {
+			reference := chaintest.Must(ReadMessage([]byte(text), sampleTime)).Transactions[0].Reference
+			if uetr, isReturn := findUETR(reference); reference != sampleUETR+expectedSuffix || uetr != sampleUETR || !isReturn {
+				t.Errorf("the reference of return %q is %q, expected the suffix %q", returnID, reference, expectedSuffix)
+			}
+		}
+	}
+}
+
+func TestAgentsFileIsReadExactlyOrRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "agents.toml")
+	for content, expectedCause := range map[string]string{
+		"\uFEFF[aaaagb2l]\nUSD = 101\n":                 "",
+		"[AAAAGB2L]\nUSD = 1\n[AAAAGB2LXXX]\nEUR = 2\n": "two tables",
+		"[AAAAGB2L]\nusd = 101\n":                       "expected a currency",
+		"[AAAAGB2L]\nUSD = -1\n":                        "expected tables",
+	} {
+		chaintest.Must(0, os.WriteFile(path, []byte(content), 0o600))
+		agents, err := ReadAgents(path)
+		if expectedCause == "" && agents["AAAAGB2LXXX"]["USD"] != 101 || expectedCause != "" && (err == nil || !strings.Contains(err.Error(), expectedCause)) {
+			t.Errorf("%q: the agents are %v with error %v, expected the cause %q", content, agents, err, expectedCause)
+		}
+	}
+}
+
+func FuzzReadMessage(f *testing.F) {
+	f.Add(addToHeader("<CtrlSum>1250</CtrlSum>"))
+	f.Add(sampleReturn)
+	f.Fuzz(func(t *testing.T, text string) {
+		transfers, _ := readTransfers(text)
+		for _, transfer := range transfers {
+			if uetr, _ := findUETR(transfer.Reference); uetr == "" || transfer.Validate() != nil {
+				t.Errorf("the transfer %v is invalid or has no UETR", transfer)
+			}
+		}
+	})
+}

@@ -1,0 +1,37 @@
+package iso20022
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"regexp"
+	"strings"
+)
+
+const (
+	uetrLength = 36
+	// maxVerbatimIDLength is what a reference of 64 bytes has left after a UETR and a separator.
+	maxVerbatimIDLength = 27
+)
+
+var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
+
+// getReturnReference decides the identity of returns that are already paid, so it must never change.
+func getReturnReference(uetr, returnID string) string {
+	if len(returnID) <= maxVerbatimIDLength {
+		return uetr + "/" + returnID
+	}
+	digest := sha256.Sum256([]byte(returnID))
+	return uetr + "#" + hex.EncodeToString(digest[:])[:maxVerbatimIDLength]
+}
+
+// findUETR returns the UETR of the reference of a payment or a return, and "" for any other reference.
+func findUETR(reference string) (uetr string, isReturn bool) {
+	if len(reference) < uetrLength {
+		return "", false
+	}
+	uetr, isReturn = strings.ToLower(reference[:uetrLength]), len(reference) > uetrLength
+	if !uetrPattern.MatchString(uetr) || (isReturn && reference[uetrLength] != '/' && reference[uetrLength] != '#') {
+		return "", false
+	}
+	return uetr, isReturn
+}
