@@ -37,11 +37,14 @@ func newMetrics() *metrics {
 		Name: "zuvaro_build_info", Help: "1, with the build of this node as labels.",
 		ConstLabels: prometheus.Labels{"version": build.Version, "commit": build.Commit, "go_version": build.GoVersion},
 	}).Set(1)
+	statuses := factory.NewCounterVec(prometheus.CounterOpts{Name: "zuvaro_status_outcomes_total", Help: "Transfers and actions executed, by status."}, []string{"status"})
+	// Each series starts at 0, because rate() would miss the first outcomes of one that appears later.
+	for status := types.StatusSettled; status.IsValid(); status++ {
+		statuses.WithLabelValues(status.String())
+	}
 	return &metrics{
 		registry: registry,
-		statuses: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "zuvaro_status_outcomes_total", Help: "Transfers and actions executed, by status.",
-		}, []string{"status"}),
+		statuses: statuses,
 		stages: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "zuvaro_block_stage_seconds", Help: "Time from a block's own time to the end of a stage on this node.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 1.5, 18),

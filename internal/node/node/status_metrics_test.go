@@ -24,6 +24,10 @@ func TestMetricsNameTheBuildAndCountOutcomesByStatus(t *testing.T) {
 			}
 		}
 	}
+	if _, hasSeries := actual["unknown_account"]; !hasSeries {
+		t.Error("a status without outcomes has no series")
+	}
+	maps.DeleteFunc(actual, func(_ string, value float64) bool { return value == 0 })
 	if expected := map[string]float64{"settled": 3, "insufficient_funds": 2, "commit": 1}; err != nil || !maps.Equal(actual, expected) {
 		t.Errorf("the metrics are %v with error %v, expected %v", actual, err, expected)
 	}
