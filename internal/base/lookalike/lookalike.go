@@ -18,6 +18,9 @@ import (
 	"unicode/utf8"
 )
 
+// hashedFormPrefix starts exactly the folded forms that were replaced by a hash.
+const hashedFormPrefix = 1
+
 // MaxFoldedLength bounds a result. A longer one is replaced by the byte 1 and its SHA-256.
 const MaxFoldedLength = 62
 
@@ -109,7 +112,7 @@ func trimFolded(buffer []byte, start int) []byte {
 func hashLongForm(buffer []byte, start int) []byte {
 	if len(buffer)-start > MaxFoldedLength {
 		hash := sha256.Sum256(buffer[start:])
-		return append(append(buffer[:start], HashedFormPrefix...), hash[:]...)
+		return append(append(buffer[:start], hashedFormPrefix), hash[:]...)
 	}
 	return buffer
 }
