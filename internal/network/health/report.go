@@ -125,6 +125,8 @@ type Observation struct {
 	IsIndexIncomplete bool
 	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
 	HasForeignArchive bool
+	// IsArchiveIncomplete says that the archive lacks pruned heights, which no backfill fetches. MissingHeights includes them.
+	IsArchiveIncomplete bool
 	// IsArchiveStalled says that the archive has stopped growing.
 	IsArchiveStalled bool
 	// IsArchiveUnchecked says that the archive has not shown whether it holds the pruned heights. That also sets State.LacksHistory.
@@ -321,7 +323,7 @@ func (r *Report) addAlarms(o *Observation) {
 	// Faulty validators alone cannot raise an alarm on another node.
 	_, backfillingPower := o.listValidators(lacksHistory)
 	_, isMember := o.Validators.FindNodeKey(o.Self)
-	isBackfilling := o.State.LacksHistory && (o.MissingHeights != "" || (!o.IsArchiveUnchecked && !o.IsIndexIncomplete))
+	isBackfilling := o.State.LacksHistory && !o.IsArchiveIncomplete && (o.MissingHeights != "" || (!o.IsArchiveUnchecked && !o.IsIndexIncomplete))
 	for _, alarm := range []struct {
 		isRaised bool
 		text     string
@@ -333,6 +335,8 @@ func (r *Report) addAlarms(o *Observation) {
 		{isMember && o.isRefused(), "This validator may have been removed or convicted: over a third of the power refuses its node key. " +
 			"Run zuvaro evidence list through another node."},
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
+		{o.IsArchiveIncomplete, "This node lacks heights that it has pruned, because its archive lacks them. The writer repairs single objects by itself. " +
+			"If the whole archive is gone, mount it or run zuvaro archive repair; the log has the cause. Replace no other disk of this firm."},
 		{o.IsArchiveUnchecked, "This node's archive has not answered, so it may lack the pruned heights. Its log has the cause. Replace no other disk."},
 		{isBackfilling && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk of this firm until it has finished."},
 		{o.State.LacksHistory && o.IsBackfillStalled, "This node lacks heights that no peer supplies: " + o.MissingHeights +

@@ -41,6 +41,7 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"refused by two of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 20}, nil, "alarms [This validator may have been removed", "firewall"},
 		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
 		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
+		"lost archive":                   {Observation{State: backfilling, IsArchiveIncomplete: true, MissingHeights: "1 to 9"}, nil, "run zuvaro archive repair", "and is backfilling"},
 		"silent archive":                 {Observation{State: backfilling, IsArchiveUnchecked: true}, nil, "alarms [This node's archive has not answered", "and is backfilling"},
 		"incomplete index":               {Observation{State: backfilling, IsIndexIncomplete: true}, nil, "alarms [This node's index is incomplete", "and is backfilling"},
 		"one peer backfills":             {Observation{State: voting}, []State{backfilling, voting, voting}, "their history: v1.] alarms []", "A third"},

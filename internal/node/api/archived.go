@@ -11,6 +11,11 @@ import (
 // archiveTimeout bounds a call's wait for one read of the archive, including the wait for its turn.
 const archiveTimeout = 10 * time.Second
 
+// archiveError is the failure of a read that needs the archive.
+type archiveError struct{ error }
+
+func (e archiveError) Unwrap() error { return e.error }
+
 // readArchived runs read, which needs the archive, in a turn of archiveLane, and returns in a turn of the call's own lane.
 // A read that outlasts the call keeps its slot, so that a silent archive blocks only that lane and a bounded number of goroutines.
 func readArchived[T any](ctx context.Context, read func(context.Context) (*T, error)) (value *T, err error) {
@@ -30,8 +35,10 @@ func readArchived[T any](ctx context.Context, read func(context.Context) (*T, er
 		}()
 		select {
 		case err := <-done:
-			value = result
-			return err
+			if value = result; err != nil {
+				return archiveError{err}
+			}
+			return nil
 		case <-ctx.Done():
 			return errSilent
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"sync"
 	"testing"
 
@@ -9,9 +10,11 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestSilentArchiveDelaysNoCallThatDoesNotNeedIt(t *testing.T) {
@@ -53,4 +56,26 @@ func TestSilentArchiveDelaysNoCallThatDoesNotNeedIt(t *testing.T) {
 	chaintest.Must(callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: node.Genesis.Firms[0].Name, Cursor: &zuvarov1.Position{Height: 8}}, token))
 	commit := chaintest.Must(callMethod(node.chain.GetCommit, &zuvarov1.GetCommitRequest{Height: 9}, token))
 	chaintest.Must(callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{StartTimeMs: commit.BlockTimeMs}, token))
+}
+
+// failingArchive fails every read as a broken connection does.
+type failingArchive struct{ store.Archive }
+
+func (failingArchive) ReadCommit(types.Height) (*store.Commit, error) {
+	return nil, io.ErrUnexpectedEOF
+}
+
+func TestFailedReadOfTheArchiveIsNoInternalError(t *testing.T) {
+	node := startTestNode(t, func(n *testNode, dependencies *Dependencies) {
+		dependencies.History = history.New(history.Config{Store: n.store.GetFullHistory(), RequestConfirm: n.requestConfirm})
+	})
+	for range 4 {
+		node.commitBatches()
+	}
+	node.store.SetArchive(failingArchive{})
+	node.check(node.store.Prune(1))
+	_, err := node.chain.GetCommit(t.Context(), connect.NewRequest(&zuvarov1.GetCommitRequest{Height: 1}))
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Fatalf("the error is %v, expected code unavailable", err)
+	}
 }

@@ -103,6 +103,9 @@ func (s *service) classifyError(err error) *apiError {
 	case errors.Is(err, history.ErrBehind), errors.Is(err, statements.ErrPending), errors.Is(err, referencetable.ErrUnavailable),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return newError(codeNodeBehind, "node at height %d cannot answer yet: %v", s.History.GetHeight(), err)
+	case errors.As(err, new(archiveError)):
+		s.Logger.Warn("cannot read a pruned height from the archive", "error", err)
+		return newError(codeNodeBehind, "the height is pruned, and the node's archive is unavailable; the cause is in the log of the node")
 	case slices.ContainsFunc(resourceErrors, func(cause error) bool { return errors.Is(err, cause) }):
 		s.Logger.Error("API call failed", "error", err)
 		return newError(codeNodeBehind, "the node's storage is unavailable; the cause is in the log of the node")

@@ -204,6 +204,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	observation.IsIndexIncomplete = n.checkAllIndexes() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.IsArchiveStalled = n.archiver != nil && n.archiver.GetStall() != nil
+	observation.IsArchiveIncomplete = n.isArchiveIncomplete()
 	observation.IsArchiveUnchecked = len(n.listUncheckedHeights()) > 0
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()

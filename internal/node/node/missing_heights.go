@@ -40,6 +40,10 @@ func (n *node) getPrunableHeight() types.Height {
 	return n.archiver.GetPrunableHeight()
 }
 
+func (n *node) isArchiveIncomplete() bool {
+	return n.archiver != nil && len(n.archiver.ListLostHeights()) > 0
+}
+
 // listUncheckedHeights returns the pruned heights while the archive has not shown whether it holds them.
 func (n *node) listUncheckedHeights() store.RangeSet {
 	if n.archiver == nil {
@@ -55,6 +59,9 @@ func (n *node) checkHistory() error { return errors.Join(n.checkBlocks(), n.chec
 func (n *node) checkBlocks() error {
 	unchecked := n.listUncheckedHeights() // First, because a height becomes missing before it counts as checked.
 	if missing := n.listMissingHeights(); len(missing) > 0 {
+		if n.isArchiveIncomplete() {
+			return fmt.Errorf("the archive is incomplete, and the log has the cause: this node lacks heights %s", describeHeights(missing))
+		}
 		return fmt.Errorf("backfilling: this node lacks heights %s", describeHeights(missing))
 	}
 	if len(unchecked) > 0 {

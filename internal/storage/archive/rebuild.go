@@ -58,7 +58,10 @@ func Rebuild(ctx context.Context, target Source, sources []Source, logger *slog.
 	if err := r.rebuildSnapshots(ctx); err != nil {
 		return r.report, err
 	}
-	return r.report, r.rebuildRoot(ctx)
+	if err := r.rebuildRoot(ctx); err != nil {
+		return r.report, err
+	}
+	return r.report, r.rebuildShards(ctx)
 }
 
 func (r *rebuilder) openArchives(ctx context.Context, target Source, sources []Source) (err error) {

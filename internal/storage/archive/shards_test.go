@@ -89,8 +89,49 @@ func TestVerifyComparesTheShardsWithTheBlocks(t *testing.T) {
 	n.requireShards(id, logs[id][:referencelog.ShardSize])
 	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
 
+	requireNoError(t, n.fileSystem.Remove("archive/"+getShardName(id, 0)))
+	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
+	requireNoError(t, writeSmallObject(t.Context(), n.bucket, getShardName(id, 1), CreateObject, nil))
+	if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, errMissingObject) {
+		t.Fatalf("a missing shard below another gives %v", err)
+	}
+
 	forged, _ := referencelog.Digest{}.AppendEntries(nil, id, 1, make([]referencelog.Entry, referencelog.ShardSize/referencelog.EntrySize))
 	requireNoError(t, writeSmallObject(t.Context(), n.bucket, getShardName(id, 0), ReplaceObject, forged[:referencelog.ShardSize]))
 	_, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
 	requireInvalidHeight(t, err, types.Height(len(generated.heights)-3))
+}
+
+// generateLog returns a log of three sealed shards.
+func generateLog(id referencelog.ID, height types.Height) []byte {
+	data, _ := referencelog.Digest{}.AppendEntries(nil, id, height, make([]referencelog.Entry, 3*referencelog.ShardSize/referencelog.EntrySize))
+	return data[:3*referencelog.ShardSize]
+}
+
+func TestRebuildRepairsAShardOrFails(t *testing.T) {
+	id := referencelog.ID{Firm: 2, IsLegacy: true}
+	own, foreign, source, withoutShards := generateLog(id, 1), generateLog(id, 2), createArchivedNode(t, nil), createArchivedNode(t, nil)
+	source.archiver.ReferenceLogs = memoryLogs{id: own}
+	requireNoError(t, source.archiver.ArchiveAndPrune(t.Context()))
+	for _, test := range []struct {
+		index        int64
+		content      []byte
+		isRepairable bool
+	}{
+		{0, nil, true}, {1, own[:referencelog.ShardSize], true}, {0, foreign[:referencelog.ShardSize], true},
+		{2, []byte("damaged"), true}, {2, foreign[2*referencelog.ShardSize:], false},
+	} {
+		n, name := source.cloneNode(), getShardName(id, test.index)
+		if requireNoError(t, n.fileSystem.Remove("archive/"+name)); test.content != nil {
+			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, CreateObject, test.content))
+		}
+		_, firstErr := n.rebuildFrom(withoutShards)
+		checkErr := chaintest.Must(n.getSource().openArchive(t.Context())).checkLegacyShards(t.Context())
+		if _, err := n.rebuildFrom(source); firstErr == nil || !errors.Is(checkErr, ErrInvalid) || (err == nil) != test.isRepairable {
+			t.Fatalf("%s: the check gives %v, and the repair %v without shards in the source and %v with them", name, checkErr, firstErr, err)
+		}
+		if test.isRepairable {
+			n.requireShards(id, own)
+		}
+	}
 }

@@ -122,7 +122,10 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err := opened.verifySpans(ctx, options, &report); err != nil || options.ToHeight > 0 {
 		return report, err
 	}
-	return report, opened.checkPendingSnapshots(ctx)
+	if err := opened.checkPendingSnapshots(ctx); err != nil || report.FirstHeight > 1 || source.Genesis.Version >= uint8(types.Protocol4) {
+		return report, err
+	}
+	return report, opened.checkLegacyShards(ctx)
 }
 
 // verifier replays one span.
@@ -136,6 +139,8 @@ type verifier struct {
 	report         Report
 	reportProgress func(Report)
 	shardChecks    errgroup.Group
+	// shardCounters maps a referencelog.ID to a function that lists its shards once.
+	shardCounters sync.Map
 }
 
 func (v *verifier) verifySpan(ctx context.Context) error {

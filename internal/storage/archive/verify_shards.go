@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -11,7 +12,7 @@ import (
 )
 
 // checkSealedShards starts the check of each archived shard that the block of result seals. before are the digests before that
-// block. A missing shard is no error, because an archive has only some firms, and the blocks give every shard again.
+// block. A missing shard is an error only below another, because an archive has only some firms, and its writer can lag.
 func (v *verifier) checkSealedShards(ctx context.Context, before ledger.ReferenceDigests, result *chain.Result) {
 	entries, after := result.GetReferenceChanges()
 	height := result.Block.GetHeight()
@@ -37,15 +38,28 @@ func (v *verifier) checkSealedShards(ctx context.Context, before ledger.Referenc
 }
 
 func (v *verifier) checkShard(ctx context.Context, id referencelog.ID, index int64, expected referencelog.Digest) error {
-	data, err := readSmallObject(ctx, v.Bucket, getShardName(id, index))
-	if errors.Is(err, errMissingObject) {
-		return nil
-	} else if err != nil {
+	_, _, err := readShardDigests(ctx, v.Bucket, id, index, expected)
+	if !errors.Is(err, errMissingObject) {
 		return err
 	}
-	_, end, err := referencelog.CheckPages(id, index*referencelog.ShardSize, data)
-	if err == nil && end != expected {
-		err = errors.New("it is not the shard that the blocks give")
+	countShards, _ := v.shardCounters.LoadOrStore(id, sync.OnceValues(func() (int64, error) { return countListedShards(ctx, v.Bucket, id) }))
+	if count, err := countShards.(func() (int64, error))(); err != nil || index >= count {
+		return err
 	}
-	return newInvalidError(err)
+	_, _, err = readShardDigests(ctx, v.Bucket, id, index, expected) // The writer may have added it since the first read.
+	return err
+}
+
+// checkLegacyShards checks that the shards of each legacy log form one chain. The state does not commit to those.
+func (a *openArchive) checkLegacyShards(ctx context.Context) error {
+	ids, err := listLogs(ctx, a.Bucket)
+	for _, id := range ids {
+		if id.IsLegacy && err == nil {
+			err = visitShardChain(ctx, a.Bucket, id, func(index int64, end referencelog.Digest) (start referencelog.Digest, err error) {
+				start, _, err = readShardDigests(ctx, a.Bucket, id, index, end)
+				return start, err
+			})
+		}
+	}
+	return err
 }

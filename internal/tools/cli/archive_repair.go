@@ -36,7 +36,7 @@ The S3 keys are the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 keys, set ` + sourceEnvironmentPrefix + `AWS_ACCESS_KEY_ID and ` + sourceEnvironmentPrefix + `AWS_SECRET_ACCESS_KEY too.
 
 Exit status 0: the archive is complete up to the last height of any source.
-Exit status 1: a height is in no source, or the storage has failed.
+Exit status 1: a height or a damaged reference shard is in no source, or the storage has failed.
 Exit status 2: usage error.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return r.repairArchive(command, arguments[0]) },

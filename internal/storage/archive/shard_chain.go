@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
+)
+
+// listLogs returns the reference logs that have a directory in bucket.
+func listLogs(ctx context.Context, bucket Bucket) (ids []referencelog.ID, err error) {
+	names, err := bucket.ListObjects(ctx, "references")
+	for _, name := range names {
+		name = strings.TrimSuffix(name, "/")
+		id := referencelog.ID{IsLegacy: strings.Contains(name, "-")}
+		if _, err := fmt.Sscanf(name, "%d", &id.Firm); err == nil && id.String() == name {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// countListedShards returns one more than the highest index among the shards of a log, or 0.
+func countListedShards(ctx context.Context, bucket Bucket, id referencelog.ID) (count int64, err error) {
+	directory := "references/" + id.String()
+	names, err := bucket.ListObjects(ctx, directory)
+	for _, name := range names {
+		var index int64
+		if _, err := fmt.Sscanf(name, "%d", &index); err == nil && getShardName(id, index) == directory+"/"+name {
+			count = max(count, index+1)
+		}
+	}
+	return count, err
+}
+
+// readShardDigests returns the digests at both ends of a shard that is consistent in itself. It must end at expectedEnd,
+// unless that is zero.
+func readShardDigests(ctx context.Context, bucket Bucket, id referencelog.ID, index int64, expectedEnd referencelog.Digest) (start, end referencelog.Digest, err error) {
+	data, err := readSmallObject(ctx, bucket, getShardName(id, index))
+	if err != nil {
+		return start, end, err
+	}
+	start, end, err = referencelog.CheckPages(id, index*referencelog.ShardSize, data)
+	if err == nil && expectedEnd != (referencelog.Digest{}) && end != expectedEnd {
+		err = errors.New("it does not lead to the later shards or blocks")
+	}
+	return start, end, newInvalidError(err)
+}
+
+// visitShardChain calls check for each shard of a log, from the last. check returns the digest at which its shard starts, and
+// gets the one at which it must end, or zero for the last shard.
+func visitShardChain(ctx context.Context, bucket Bucket, id referencelog.ID, check func(index int64, end referencelog.Digest) (referencelog.Digest, error)) error {
+	count, err := countListedShards(ctx, bucket, id)
+	var end referencelog.Digest
+	for index := count - 1; index >= 0 && err == nil; index-- {
+		end, err = check(index, end)
+		err = describeObject(getShardName(id, index), err)
+	}
+	return err
+}
+
+// rebuildShards replaces the shards of the target that are missing below the last one, damaged, or not linked to the next.
+// Only a replay authenticates the last shard of a log, so it fails if a source has another.
+func (r *rebuilder) rebuildShards(ctx context.Context) error {
+	ids, err := listLogs(ctx, r.target.Bucket)
+	for _, id := range ids {
+		chainErr := visitShardChain(ctx, r.target.Bucket, id, func(index int64, expectedEnd referencelog.Digest) (start referencelog.Digest, err error) {
+			var end referencelog.Digest
+			err = r.copyObject(ctx, getShardName(id, index), func(bucket Bucket) (err error) {
+				start, end, err = readShardDigests(ctx, bucket, id, index, expectedEnd)
+				return err
+			})
+			for sourceIndex := 0; sourceIndex < len(r.sources) && err == nil && expectedEnd.Length == 0; sourceIndex++ {
+				if _, other, readErr := readShardDigests(ctx, r.sources[sourceIndex].Bucket, id, index, expectedEnd); readErr == nil && other != end {
+					err = errors.New("a source has another shard of that name; zuvaro archive verify shows which is right")
+				}
+			}
+			return start, err
+		})
+		if chainErr != nil {
+			err = errors.Join(err, fmt.Errorf("%w. The blocks are repaired. Delete that shard and the later ones of its directory, and restart the writer, which writes them again", chainErr))
+		}
+	}
+	return err
+}
