@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,7 +45,7 @@ type limitedNode struct {
 
 func startLimitedNode(t *testing.T, configure ...func(*testNode, *Dependencies)) limitedNode {
 	registry := prometheus.NewRegistry()
-	return limitedNode{registry: registry, testNode: startTestNode(t, append(configure, func(node *testNode, _ *Dependencies) {
+	return limitedNode{registry: registry, testNode: startTestNode(t, slices.Insert(configure, 0, func(node *testNode, _ *Dependencies) {
 		node.serverConfig = ServerConfig{Registerer: registry, changeShares: func(config *fairshare.Config) {
 			*config = newShareConfig(1, descriptorDivisor*testConnectionCount)
 			config.Capacities[fairshare.Memory], config.AnonymousCapacities[fairshare.Memory] = testMemoryBytes, testAnonymousBytes
@@ -143,7 +144,15 @@ func TestIdleConnectionsDisplaceOnlyEachOther(t *testing.T) {
 }
 
 func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
-	node := startLimitedNode(t)
+	const socketCount = 12
+	node := startLimitedNode(t, func(node *testNode, _ *Dependencies) {
+		// On a slow machine, one slot would refuse the calls and close their sockets before they hold the memory.
+		limitShares := node.serverConfig.changeShares
+		node.serverConfig.changeShares = func(config *fairshare.Config) {
+			limitShares(config)
+			config.Lanes[readLane].SlotCount, config.Lanes[readLane].IdleFactor = socketCount, 0
+		}
+	})
 	transfers := make([]types.Transfer, 1000)
 	for index := range transfers {
 		transfers[index] = newTransfer(0, 4, 1, fmt.Sprint(index))
@@ -151,7 +160,7 @@ func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 	node.commitBatches(node.SignTransfers(0, 0, transfers...))
 	const body = `{"firm":"firm00","include_proofs":true}`
 	var sockets []net.Conn
-	for range 12 { // Each sends more requests than the socket's buffers hold answers.
+	for range socketCount { // Each sends more requests than the socket's buffers hold answers.
 		sockets = append(sockets, node.sendRaw(strings.Repeat(formatRequest(zuvarov1connect.QueryServiceReadFeedProcedure, node.signFirmToken(0), body, len(body)), 16)))
 	}
 	node.waitForRefusal("firm00", "memory")
