@@ -63,6 +63,26 @@ With an archive, backfill leaves out the heights that the archiver expects to pr
 
 A bit of the download's id marks background requests, which get their own queue and budget. A new kind of object would have been unknown to peers on 0.4.0 during an upgrade.
 
+**The others are still slowed.** One validator with a quorum settled 15,000 transfers a second on one core, and was the only source of a wiped node on another. Alternating runs of 20 s:
+
+| | p50, ms | p99, ms | The backfill of 177 to 267 MB took |
+|---|---|---|---|
+| Without the wiped node | 165, 163, 171 | 286, 291, 306 | |
+| During its recovery | 174, 199, 166 | 354, 730, 576 | 9.8, 26.2, 11.4 s |
+
+The cause was not isolated: these runs also include serving the snapshot and the recovering node's votes, and the load average rose from 20 to 50. No run had 100,000 transfers a second.
+
+## Growth with the history
+
+Four validators at 15,000 transfers a second, each with its own archive and 100 retained heights. Seconds until `/readyz`, one run each:
+
+| The wiped node | 0.3 million transfers | 3 million | Ratio |
+|---|---|---|---|
+| Keeps its archive | 3.0 | 3.4 | 1.14 |
+| Loses its archive too | 2.3 | 36.9 | 16.2 |
+
+The second is linear by design, because a node skips only what it has verified in its own archive, and the writer fills a new one with at most half a core. It served after 0.7 s in both.
+
 ## Wrong guesses
 
 - **The node's own load is a good signal for its own download.** Indexing what it had downloaded kept a wiped node's two cores busy, so it slowed itself to the floor on an idle chain.
