@@ -64,3 +64,35 @@ Parallel segments that wait for their predecessor would deadlock on the director
 ## Reference shards
 
 The writer stores each sealed MiB of the logs that it indexes. A year of the largest firm is a million objects, so nothing lists them: a start finds the count by a binary search, and the scrub compares random runs with the node's own log.
+
+**Missed at first.** `archive repair` ignored shards, and reported success beside a damaged one; `archive verify` overlooked a missing one. A model tester found both. The repair now follows each log's chain from its last shard.
+Only a replay authenticates that one, so the repair fails if a source has another.
+
+## Thirty minutes with a short retention
+
+Four validators of one firm, of which one wrote the archive, with the client and SeaweedFS on the same four cores of a shared Xeon (load 33 to 86 on 32 cores). 15,000 transfers a second, UUID references, a million accounts,
+120 retained heights and segments of 50. One run: all 27 million rows were answered, and the ledger model agreed. Sizes are the largest of any node, sampled every 10 s.
+
+| Minutes | p99, ms | Writer, MB resident | Readers | Log, MiB | Statements | Reference index |
+|---|---|---|---|---|---|---|
+| 0 to 5 | 1,809 | 424 | 352 | 178 | 14 | 37 |
+| 5 to 10 | 1,831 | 456 | 347 | 185 | 15 | 80 |
+| 10 to 15 | 1,851 | 393 | 341 | 186 | 15 | 123 |
+| 15 to 20 | 1,822 | 395 | 354 | 181 | 14 | 166 |
+| 20 to 25 | 1,827 | 463 | 355 | 182 | 14 | 231 |
+| 25 to 30 | 1,821 | 439 | 344 | 186 | 15 | 264 |
+
+Only the index grows. The p99 is that of the three firms without a validator; the fourth had 1,257 ms. A run of three minutes on a later build, with less load on the machine, had 1,052 ms for all.
+The writer used 0.21 cores, and a reader 0.16. Segments took 39.3 bytes a transfer.
+
+Receipts of 100 random pruned rows with `zuvaro transfer get`, process start and verification included, after a restart of the nodes:
+
+| p50 / maximum, ms | By position | By reference |
+|---|---|---|
+| 2.7 million transfers (load 20) | 42 / 65 | 44 / 66 |
+| 27 million (load 92 to 99) | 63 / 104 | 57 / 104 |
+
+The server is on loopback. A remote one adds three round trips and the transfer of a 0.6 MB frame.
+
+`archive repair` copied the larger archive between two prefixes in 72 s: 375,000 transfers a second, on 1.2 of four cores. That is 15 days for a year of history, and far from the roofline: one
+goroutine compresses and uploads, and the read-back follows. Copying the frames of a source with the same segment length would avoid most of it, and was not built.
