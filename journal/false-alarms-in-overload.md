@@ -35,6 +35,19 @@ When all firms together offered 160,000 a second, the last change lowered a vali
 
 The first two of the new rules replace the memory of false alarms, the state "stopped", and the shared requests with their wait for slow firms.
 
+## Goodput when all firms overload
+
+16 validators on 4 cores, one client, 30 s, one run each, at a load average of 40 to 60, with the budget's fix below. Capacity is the highest rate, in steps of 25%, at which a cold run of 12 s
+has a p99 of at most 3 s. Larger batches of checks make an overloaded chain cheaper, so the goodput can exceed that.
+
+| Rows a signature | Capacity | Goodput at twice that | At five times | Most resident memory |
+|---|---|---|---|---|
+| 1 | 11,250 | 16,634 (148%) | 17,403 (155%) | 415 MB |
+| 50 | 70,000 | 67,631 (97%) | 75,898 (108%) | 590 MB |
+
+The first four seconds still settle a third to a half of the later rate with 50 rows, because the cold windows admit a backlog that the nodes check first. Before the budget's fix,
+the smallest firm then had a p99 of 3.6 to 5.3 s. The flood of reads and the fivefold step were not run again on real processes.
+
 ## What did not help
 
 | Try | Result |

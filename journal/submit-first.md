@@ -83,3 +83,16 @@ about 3.3 cores. That rate was not reached: with three cores each and a load ave
 | **Checks and receipts for 4,096 rows a request, not 1,024** | **10.5** | **15.0** | 15.3 |
 
 The last step was a surprise. A node decodes only the rows that it needs, but it reads the block's whole record of about 10 MB for each request.
+
+## The JSON API
+
+`examples/nodejs/benchmark.mjs` against one of 4 validators on 4 cores, for 8 s, one run each. Each batch has a `CheckReferences` and a `SubmitBatch` call.
+The CPU time is that of the whole validator.
+
+| Rows a second | Rows a batch | p99, ms | Entry node's CPU for a row |
+|---|---|---|---|
+| 1,000 | 1 | 3,544 | 760 µs |
+| 15,000 | 50 | 1,113 | 36 µs |
+| 40,000 | 1,000 | 1,230 | 16 µs |
+
+So a row costs several times what it does through the SDK, and one node takes under 1,000 single-row batches a second. That path was not profiled; the rerun was the larger gap.
