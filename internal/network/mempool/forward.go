@@ -148,7 +148,7 @@ func (m *Mempool) forwardBundles() {
 	topology := m.config.Overlay.GetTopology()
 	var freeTrees overlay.TreeSet
 	for tree, roots := range topology.Roots {
-		if !m.isUplinkBusy(roots, transport.Mempool) {
+		if !m.countBusyLinks(roots, transport.Mempool).isBlocked() {
 			freeTrees.Add(overlay.Tree(tree))
 		}
 	}

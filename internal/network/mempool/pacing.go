@@ -74,28 +74,47 @@ func (m *Mempool) getJobBytes() int {
 	return min(jobBytes, max(minPacedBytes, m.pacer.takenRate.getRate()/int(time.Second/pacedJobTime)))
 }
 
-// isUplinkBusy reports whether the links to two thirds of the peers on other machines are busy. Fewer are no evidence about
-// the uplink, because a faulty peer can stop reading.
-func (m *Mempool) isUplinkBusy(peers []transport.PeerID, channel transport.Channel) bool {
-	busyCount, freeCount := 0, 0
+// busyLinks counts the links to some peers. Only those to other machines use the uplink.
+type busyLinks struct{ count, busyCount, remoteCount, busyRemoteCount int }
+
+func (m *Mempool) countBusyLinks(peers []transport.PeerID, channel transport.Channel) (links busyLinks) {
 	for _, peer := range peers {
-		if transport.GetQueueTime(m.config.Network, peer, channel) >= busyQueueTime {
-			busyCount++
-		} else if !m.config.Overlay.IsOnMachine(peer) {
-			freeCount++
+		isBusy := transport.GetQueueTime(m.config.Network, peer, channel) >= busyQueueTime
+		if links.count++; isBusy {
+			links.busyCount++
+		}
+		if !m.config.Overlay.IsOnMachine(peer) {
+			if links.remoteCount++; isBusy {
+				links.busyRemoteCount++
+			}
 		}
 	}
-	return busyCount > 0 && busyCount >= 2*freeCount
+	return links
+}
+
+// isUplinkBusy needs two thirds of the remote links, and two, because one paused or faulty peer can stop reading.
+func (l busyLinks) isUplinkBusy() bool {
+	return l.busyRemoteCount >= 2 && 3*l.busyRemoteCount >= 2*l.remoteCount
+}
+
+// isBlocked reports whether more data would only wait in the send queues, which are not fair between firms.
+func (l busyLinks) isBlocked() bool {
+	return l.isUplinkBusy() || (l.count > 0 && l.busyCount == l.count)
 }
 
 // findBlockedTrees returns the trees whose links to this root's children are busy, and polls them.
 func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.TreeSet) {
+	isUplinkBusy := false
 	for tree := range overlay.Tree(overlay.TreeCount) {
-		if topology.RootTrees.Contains(tree) && m.isUplinkBusy(topology.Children[tree], transport.Broadcast) {
+		if !topology.RootTrees.Contains(tree) {
+			continue
+		}
+		if links := m.countBusyLinks(topology.Children[tree], transport.Broadcast); links.isBlocked() {
 			blocked.Add(tree)
+			isUplinkBusy = isUplinkBusy || links.isUplinkBusy()
 		}
 	}
-	if m.pacer.addSample(m.getNow(), blocked != 0) {
+	if m.pacer.addSample(m.getNow(), isUplinkBusy) {
 		m.pacer.pacedUntil = m.getNow() + limits.SlowLinkPeriod
 		m.config.Broadcast.ReportSlowUplink()
 	}
