@@ -164,6 +164,11 @@ export const decodeGenesis: Decoder<Genesis> = (value, path) => {
   return decoded;
 };
 
+const embeddedGenesis: Decoder<Genesis> = (value, path) => {
+  requireValid(value instanceof Map && Array.isArray(value.get("auditors")), `${path} lacks the array auditors`);
+  return decodeGenesis(value, path);
+};
+
 const context = createObjectDecoder({
   // Absent in a context of version 1.
   version: createOptionalDecoder(createVersionDecoder(2n, 4n)),
@@ -285,7 +290,7 @@ function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
 const ancestor = createObjectDecoder({ height: u64, context_hash: hash, payload_hash: hash });
 const checkpoint = createObjectDecoder({
   ...createEnvelopeMembers("checkpoint"),
-  genesis: decodeGenesis,
+  genesis: embeddedGenesis,
   epoch_proofs: epochProofs,
   epoch_length: u64,
   epoch: u64,
