@@ -154,8 +154,8 @@ func (r *messageReader) checkSettlementMethod(document *element) {
 		r.recordRefusal(r.header, "GrpRtr is not supported; list each returned payment")
 	}
 	for _, header := range document.listOutermost(func(e *element) bool { return e.name.Local == "AppHdr" }) {
-		if mark := r.readText(header, "CpyDplct", maxIDLength); mark == "COPY" || mark == "CODU" {
-			r.recordRefusal(header, "CpyDplct is %s, so the message is for information and moves no money", mark)
+		if mark := r.readText(header, "CpyDplct", maxIDLength); mark != "" && mark != "DUPL" {
+			r.recordRefusal(header, "CpyDplct is %q, expected DUPL or none; a copy is for information and moves no money", mark)
 		}
 	}
 }
@@ -235,8 +235,14 @@ func (r *messageReader) readPayment(e *element, transaction *Transaction) {
 
 // readSharedFields reads the elements that either the group header or a transaction can have.
 func (r *messageReader) readSharedFields(parent *element, transaction *Transaction) {
-	transaction.debitAgent = cmp.Or(r.readAgent(r.findElement(parent, "InstgAgt")), transaction.debitAgent)
-	transaction.creditAgent = cmp.Or(r.readAgent(r.findElement(parent, "InstdAgt")), transaction.creditAgent)
+	readSharedAgent := func(name, inherited string) string {
+		agent := r.readAgent(r.findElement(parent, name))
+		if agent != "" && inherited != "" && agent != inherited {
+			r.recordRefusal(parent, "%s is %q, but that of GrpHdr is %q", name, agent, inherited)
+		}
+		return cmp.Or(agent, inherited)
+	}
+	transaction.debitAgent, transaction.creditAgent = readSharedAgent("InstgAgt", transaction.debitAgent), readSharedAgent("InstdAgt", transaction.creditAgent)
 	if e := r.findElement(parent, "IntrBkSttlmDt"); e != nil {
 		date := e.getText()
 		date = date[:min(len(date), len(time.DateOnly))] // A time zone may follow.

@@ -146,7 +146,7 @@ func TestWholeAmountIsPaidIfTheRowHasNoOtherReading(t *testing.T) {
 
 func TestDigitsThatFitTheAmountAreAmbiguousWhateverFollows(t *testing.T) {
 	cases := []refusalCase{{"debit_account,credit_account,asset,amount,reference,memo\n1,2,JPY,1250,00,INV-1\n", 2, "one number"}}
-	for _, memo := range []string{"7500", "75 US$", "75 Euro", "75dollars", "75 incl. VAT", "5 million", "3 chairs", "10% deposit"} {
+	for _, memo := range []string{"7500", "７５", "75e0", "\u200b75", "75 US$", "75 Euro", "75dollars", "75 incl. VAT", "5 million", "3 chairs", "10% deposit"} {
 		cases = append(cases, refusalCase{amountLastHeader + "memo\n1,2,USD,a,4," + memo + "\n", 2, "one number"})
 	}
 	expectRefusals(t, cases)

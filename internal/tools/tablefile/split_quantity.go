@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // maxQuantityCellCount is the number of cells that the commas of the largest quantity make.
@@ -33,7 +35,8 @@ func (t *tableReader) checkSplitQuantity(decimalPlaces int) error {
 	}
 	cells, first := t.current.cells, t.cellIndexes[t.quantityColumn]
 	for last := first + 1; last < min(len(cells), first+maxQuantityCellCount); last++ {
-		number := getLeadingNumber(cells[last])
+		cell := normalizeDigits(cells[last])
+		number := getLeadingNumber(cell)
 		// A dash stands for no decimal places, as in 4.750,-.
 		if isDash := cells[last] == "-" || cells[last] == "--"; number == "" && (!isDash || !strings.Contains(cells[first], ".")) {
 			break
@@ -48,7 +51,7 @@ func (t *tableReader) checkSplitQuantity(decimalPlaces int) error {
 		if asset, isDeclared := t.assets[assetCode]; isDeclared {
 			decimalPlaces = int(asset.GetDecimals())
 		}
-		isNumber := strings.Contains(joined, ".") || !ordinalPattern.MatchString(cells[last][len(number):])
+		isNumber := strings.Contains(joined, ".") || !ordinalPattern.MatchString(cell[len(number):])
 		if isValid && isNumber && (isGrouped || len(strings.TrimRight(withComma.fraction, "0")) <= decimalPlaces) {
 			return t.newSplitError(strings.Join(cells[first:last+1], ","))
 		}
@@ -98,6 +101,16 @@ func (t *tableReader) newSplitError(joined string) error {
 	return fmt.Errorf("%w. If no row of this export omits a cell, pass %s", err, formatSwitchDeclaration(FixedCellCountFlag))
 }
 
+// normalizeDigits returns cell as a person reads it: without invisible characters and full-width forms.
+func normalizeDigits(cell string) string {
+	return strings.TrimSpace(strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Cf, character) {
+			return -1
+		}
+		return character
+	}, norm.NFKC.String(cell)))
+}
+
 // getLeadingNumber returns the digits and points that start cell, up to the last digit. Digits that only start a date
 // or an identifier, such as 2027-001, are no number.
 func getLeadingNumber(cell string) string {
@@ -106,7 +119,7 @@ func getLeadingNumber(cell string) string {
 	if end := strings.IndexFunc(suffix, unicode.IsSpace); end >= 0 {
 		suffix = suffix[:end]
 	}
-	if isDigits(number) && strings.ContainsAny(suffix, "0123456789") {
+	if isDigits(number) && strings.ContainsAny(suffix, "0123456789") && !exponentPattern.MatchString(number+suffix) {
 		return ""
 	}
 	return number
