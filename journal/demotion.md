@@ -72,4 +72,4 @@ That gives neither a polka nor a quorum's complaint, and costs about 0.9 s. Two 
 | A complaint needs only over a third | The faulty firms and one slow validator could demote an honest firm |
 | Prevoters complain too if a late proposal gets no polka | A timely block that omits a few batches splits the voters as well. It would still stop the scenario's strategy, and is the next thing to try |
 
-[performance.md](../docs/performance.md#faulty-firms) has the runs with 200 validators.
+[figures-0.4.0.md](figures-0.4.0.md#faulty-firms) has the runs with 200 validators.

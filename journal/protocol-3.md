@@ -7,7 +7,7 @@ Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, 
 
 | Bug | Rule | Cost |
 |---|---|---|
-| [An unchecked row paid twice](unchecked-client-double-payment.md) | A batch needs attestations that its references are unused | [CPU and latency](../docs/performance.md#cost-of-the-fixes-in-040). An own follower no longer suffices for paying |
+| [An unchecked row paid twice](unchecked-client-double-payment.md) | A batch needs attestations that its references are unused | [CPU and latency](figures-0.4.0.md#cost-of-the-fixes-in-040). An own follower no longer suffices for paying |
 | Lookalikes paid twice [through a post](pending-group-lookalike-pays-twice.md) or [with a stroke](lookalike-table-gaps.md) | The window has keys for posted rows and extended spellings | Batches and drafts in flight at the stop expire. [Folding](folding-demotes-honest-firms.md) precedes the prevote |
 | [An older group settled after its lookalike](old-group-lookalike-pays-twice.md) | Its approval needs an attestation for the poster | A lookalike that failed blocks the group too |
 | [Split payments evaded a threshold](split-payment-evades-threshold.md) | A new action bounds a day's single-key debits | An admin must set it. One key can pay twice the amount around midnight |

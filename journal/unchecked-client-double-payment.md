@@ -29,7 +29,7 @@ Within the fault budget such firms cannot meet the rule alone, so they count, as
 an own validator or random witnesses, and its faulty proposers include batches with none or a forged one. It lacks the API, which attests a batch again, so its check of inclusion
 excuses a batch whose attestations have become void.
 
-**Cost.** With 200 validators at 15,000 transfers a second, [the medians](../docs/performance.md#cost-of-the-fixes-in-040) rose from 0.078 to 0.099 cores a validator and from a p99 of 1.30 to 1.53 s.
+**Cost.** With 200 validators at 15,000 transfers a second, [the medians](figures-0.4.0.md#cost-of-the-fixes-in-040) rose from 0.078 to 0.099 cores a validator and from a p99 of 1.30 to 1.53 s.
 With one firm down they are 0.121 cores and 1.95 s. Distant sites were not measured, nor one signature a transfer, where the signature checks double.
 
 A firm pays only while an own validator or the witnesses have its complete index and reference file; an own follower no longer suffices. An entry node of another firm
