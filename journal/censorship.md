@@ -32,6 +32,11 @@ Real processes, 16 validators and the load on 5 Xeon cores, 120 s, one run each.
 One run of `mixed-attacks --rate 25000 --seed 3` had a p99 of 305 s and lost 87 rounds. Its answers were right, and no honest firm was passed over. A test suite used the same cores
 meanwhile (a load average of 72 on 32 cores), so the honest load probably exceeded what was left. It was not repeated on idle cores.
 
+With 200 validators on 32 cores at 15,000 a second, [every scenario missed 3 s](../docs/performance.md#faulty-firms). Censorship and exhaustion are worse than 0.3.0's 1.75 and 17 s, which were
+measured on another machine, with shorter references and no attestations. None of these runs was traced.
+
+Of 100,000 simulator seeds, 43885, 84570 and 94411 leave a censor without a penalty. Each time the block before was a censor's too. A guess, not checked: the offers then reach another proposer, or bind too late.
+
 ## Choices
 
 - **When to offer.** The first plan judged only offers from a whole height earlier. A bundle survives that long only if two censors follow each other, so a lone censor would never be reported.

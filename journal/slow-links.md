@@ -51,6 +51,9 @@ A root whose queues to two thirds of its children on other machines have been oc
 bursts and pauses of the virtual machines met that all the time, and the p99 between continents rose from 1.57 to 1.79 s. With the present trigger no root claimed there. The simulated goodput is then
 10,183 to 16,213 at 38,000 offered, and 10,563 to 17,453 at 90,000, with a quiet firm's p99 of 3.1 to 11 s.
 
+**So was the count of busy links.** It left out idle peers on the root's own machine, but counted busy ones, so two paused neighbors stopped a tree. An independent test of failover found a p99
+of 2.1 to 3.5 s, against 1.2 to 1.4 s afterwards. Only links to other machines are now evidence, and at least two.
+
 ## A false claim
 
 Any parent can make it, so it may only ration repairs. It adds 250 ms to the bundles of a proposer that hears it, up to 200 ms to a pull, and leaves a withheld bundle to the retries.
