@@ -105,10 +105,7 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 		return nil, err
 	}
 	ownFirm, minHeight := c.selectOwnFirm(""), c.chain.getHeight()
-	requestedIDs := make([]uint64, len(ids))
-	for index, id := range ids {
-		requestedIDs[index] = uint64(id)
-	}
+	requestedIDs := convertAccountIDs(ids)
 	// The genesis accounts are leaves in order of id, so sorted ids need the fewest range proofs.
 	chunks := slices.Collect(slices.Chunk(slices.Compact(slices.Sorted(slices.Values(requestedIDs))), zuvarov1.MaxAccounts))
 	if len(chunks) > 1 {

@@ -39,7 +39,7 @@ func (c *Client) PreviewAction(ctx context.Context, firm, reference string, valu
 		return nil, err
 	}
 	message := &zuvarov1.PreviewActionRequest{Firm: firm, Key: signer.Key[:], Payload: payload, Reference: reference}
-	preview, err := readGovernance(ctx, c, firm, func(ctx context.Context, n *node) (*zuvarov1.PreviewActionResponse, error) {
+	preview, err := readAuthorizedState(ctx, c, firm, 0, func(ctx context.Context, n *node) (*zuvarov1.PreviewActionResponse, error) {
 		return callAuthorized(ctx, c, n, n.Governance.PreviewAction, message)
 	})
 	if err != nil || reference == "" {
@@ -63,7 +63,7 @@ func (c *Client) GetConsortium(ctx context.Context) (*zuvarov1.GetConsortiumResp
 }
 
 func (c *Client) readConsortium(ctx context.Context, firmName string) (*zuvarov1.GetConsortiumResponse, error) {
-	return readGovernance(ctx, c, firmName, func(ctx context.Context, n *node) (*zuvarov1.GetConsortiumResponse, error) {
+	return readAuthorizedState(ctx, c, firmName, 0, func(ctx context.Context, n *node) (*zuvarov1.GetConsortiumResponse, error) {
 		return callAuthorized(ctx, c, n, n.Governance.GetConsortium, &zuvarov1.GetConsortiumRequest{})
 	})
 }
@@ -71,7 +71,7 @@ func (c *Client) readConsortium(ctx context.Context, firmName string) (*zuvarov1
 // ListGroups returns the posted groups that the client's firms are party to, at the response's height or a later one.
 // Each id is checked against the group's rows, deadline and reference, so approving an id approves exactly what is listed.
 func (c *Client) ListGroups(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
-	return readGovernance(ctx, c, "", func(ctx context.Context, n *node) (*zuvarov1.ListGroupsResponse, error) {
+	return readAuthorizedState(ctx, c, "", 0, func(ctx context.Context, n *node) (*zuvarov1.ListGroupsResponse, error) {
 		response, err := callAuthorized(ctx, c, n, n.Governance.ListGroups, message)
 		for _, group := range response.GetGroups() {
 			if err := checkGroupID(group); err != nil {
@@ -80,14 +80,6 @@ func (c *Client) ListGroups(ctx context.Context, message *zuvarov1.ListGroupsReq
 		}
 		return response, err
 	})
-}
-
-// readGovernance is readCurrentState for a call with credentials about the firm with firmName, which may be empty.
-func readGovernance[T stateMessage](ctx context.Context, c *Client, firmName string, send func(context.Context, *node) (T, error)) (response T, err error) {
-	if err := c.checkReadKeys(); err != nil {
-		return response, err
-	}
-	return readCurrentState(ctx, c, c.selectOwnFirm(firmName), send)
 }
 
 func checkGroupID(group *zuvarov1.PostedGroup) error {

@@ -17,3 +17,11 @@ func parsePosition(position *zuvarov1.Position) types.Position {
 func parseAsset(code string, decimals uint32) (types.Asset, error) {
 	return types.NewAsset(code, uint8(min(decimals, types.MaxAssetDecimals+1)))
 }
+
+func convertAccountIDs(ids []types.AccountID) []uint64 {
+	numbers := make([]uint64, len(ids))
+	for index, id := range ids {
+		numbers[index] = uint64(id)
+	}
+	return numbers
+}

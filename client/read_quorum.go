@@ -142,10 +142,10 @@ type stateMessage interface {
 
 // readCurrentState returns a response on whose content a quorum agrees. Nodes answer at different heights, so
 // the response has the lowest: its content is that of this height or a later one.
-func readCurrentState[T stateMessage](ctx context.Context, c *Client, ownFirm string, send func(context.Context, *node) (T, error)) (T, error) {
+func readCurrentState[T stateMessage](ctx context.Context, c *Client, ownFirm string, workTime time.Duration, send func(context.Context, *node) (T, error)) (T, error) {
 	minHeight := c.chain.getHeight()
 	return quorumRead[T]{
-		ownFirm: ownFirm,
+		ownFirm: ownFirm, workTime: workTime,
 		send: func(ctx context.Context, n *node) (T, error) {
 			response, err := send(ctx, n)
 			if err != nil {
@@ -154,9 +154,19 @@ func readCurrentState[T stateMessage](ctx context.Context, c *Client, ownFirm st
 			return response, checkReadHeight(response.GetHeight(), minHeight)
 		},
 		confirms: func(witness, candidate T) bool {
-			return candidate.GetHeight() <= witness.GetHeight() && proto.Equal(removeHeight(witness), removeHeight(candidate))
+			return candidate.GetHeight() <= witness.GetHeight() && (any(witness) == any(candidate) || proto.Equal(removeHeight(witness), removeHeight(candidate)))
 		},
 	}.fetchAnswer(ctx, c)
+}
+
+// readAuthorizedState is readCurrentState for a call with credentials about the firm with firmName, which may be empty.
+func readAuthorizedState[T stateMessage](ctx context.Context, c *Client, firmName string, workTime time.Duration,
+	send func(context.Context, *node) (T, error),
+) (response T, err error) {
+	if err := c.checkReadKeys(); err != nil {
+		return response, err
+	}
+	return readCurrentState(ctx, c, c.selectOwnFirm(firmName), workTime, send)
 }
 
 func removeHeight(message stateMessage) proto.Message {

@@ -14,7 +14,7 @@ import (
 
 // ListAssets returns the chain's assets.
 func (c *Client) ListAssets(ctx context.Context) ([]types.Asset, error) {
-	response, err := readCurrentState(ctx, c, c.selectOwnFirm(""), func(ctx context.Context, n *node) (*zuvarov1.ListAssetsResponse, error) {
+	response, err := readCurrentState(ctx, c, c.selectOwnFirm(""), 0, func(ctx context.Context, n *node) (*zuvarov1.ListAssetsResponse, error) {
 		return unwrapResponse(n.Ledger.ListAssets(ctx, connect.NewRequest(&zuvarov1.ListAssetsRequest{})))
 	})
 	if err != nil {

@@ -56,10 +56,7 @@ func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuva
 	if err := getCall(ctx).chargeMemory(len(request.Msg.Ids) * readAccountBytes); err != nil {
 		return nil, err
 	}
-	ids := make([]types.AccountID, len(request.Msg.Ids))
-	for index, id := range request.Msg.Ids {
-		ids[index] = types.AccountID(id)
-	}
+	ids := parseAccountIDs(request.Msg.Ids)
 	if request.Msg.IncludeProof {
 		return s.proveAccounts(ctx, caller, ids, request.Msg.Consistency)
 	}
@@ -75,6 +72,14 @@ func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuva
 		}
 	}
 	return connect.NewResponse(response), nil
+}
+
+func parseAccountIDs(numbers []uint64) []types.AccountID {
+	ids := make([]types.AccountID, len(numbers))
+	for index, number := range numbers {
+		ids[index] = types.AccountID(number)
+	}
+	return ids
 }
 
 // proveAccounts is GetAccounts with a proof.

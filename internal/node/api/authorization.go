@@ -128,6 +128,19 @@ func (s *service) requireCaller(ctx context.Context, header http.Header) (*calle
 	return identified, err
 }
 
+// requireFirmCaller is requireCaller for a call that needs any key of the firm with firmName, or of an auditor.
+func (s *service) requireFirmCaller(ctx context.Context, header http.Header, firmName string) (*caller, types.FirmID, error) {
+	caller, err := s.requireCaller(ctx, header)
+	if err != nil {
+		return nil, 0, err
+	}
+	firm, err := s.findFirm(firmName)
+	if err == nil && !caller.canReadReferences(firm) {
+		err = newError(codePermissionDenied, "the credential is not one of firm %q or of an auditor", firmName)
+	}
+	return caller, firm, err
+}
+
 // identifyCaller returns the rights that the tokens in header give under the current state.
 func (s *service) identifyCaller(ctx context.Context, header http.Header) (*caller, error) {
 	value := header.Get("Authorization")

@@ -79,19 +79,24 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 	if err != nil {
 		return nil, err
 	}
-	transfer := &outcome.Transfer
-	response := &zuvarov1.GetTransferResponse{
-		Transfer: &zuvarov1.Transfer{
-			Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
-			DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Amount: uint64(transfer.Amount),
-			Asset: transfer.Asset.GetCode(), Status: outcome.GetReportedStatus().String(),
-		},
-		Block: confirmed.toMessage(), Proof: outcome.toMessage(),
-	}
+	response := &zuvarov1.GetTransferResponse{Transfer: s.convertOutcome(&outcome.Outcome, position), Block: confirmed.toMessage(), Proof: outcome.toMessage()}
 	if request.Msg.IncludeReceiptFile {
 		response.ReceiptFile = s.encodeReceiptFile(confirmed, outcome)
 	}
 	return connect.NewResponse(response), nil
+}
+
+func (s *service) convertOutcome(outcome *types.Outcome, position types.Position) *zuvarov1.Transfer {
+	transfer := &outcome.Transfer
+	message := &zuvarov1.Transfer{
+		Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
+		DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Status: outcome.GetReportedStatus().String(),
+		Amount: uint64(transfer.Amount), AmountMinorUnits: uint64(transfer.Amount), Asset: transfer.Asset.GetCode(), Decimals: uint32(transfer.Asset.GetDecimals()),
+	}
+	if outcome.Action == nil {
+		message.AmountDecimal = transfer.Asset.FormatAmount(transfer.Amount)
+	}
+	return message
 }
 
 func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {

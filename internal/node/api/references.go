@@ -21,16 +21,9 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err := checkCount("references", len(message.References), zuvarov1.MaxReferences); err != nil {
 		return nil, err
 	}
-	caller, err := s.requireCaller(ctx, request.Header())
+	_, firm, err := s.requireFirmCaller(ctx, request.Header(), message.Firm)
 	if err != nil {
 		return nil, err
-	}
-	firm, err := s.findFirm(message.Firm)
-	if err != nil {
-		return nil, err
-	}
-	if !caller.canReadReferences(firm) {
-		return nil, newError(codePermissionDenied, "the credential is not one of firm %q or of an auditor", message.Firm)
 	}
 	if err := s.checkIndexesFirm(firm); err != nil {
 		return nil, err

@@ -294,9 +294,10 @@ func (s *service) readRows(ctx context.Context, positions []types.Position) ([]h
 }
 
 func (s *service) convertEntry(entry *types.Entry, position types.Position, blockTime types.Time) *zuvarov1.Entry {
+	amount := entry.Asset.FormatAmount(entry.Amount)
 	message := &zuvarov1.Entry{
 		Position: convertPosition(position), TimeMs: int64(blockTime), Account: uint64(entry.Account), Direction: entry.GetDirection(),
-		Amount: entry.Asset.FormatAmount(entry.Amount), AmountMinorUnits: uint64(entry.Amount),
+		Amount: amount, AmountDecimal: amount, AmountMinorUnits: uint64(entry.Amount),
 		Asset: entry.Asset.GetCode(), Decimals: uint32(entry.Asset.GetDecimals()), Firm: s.getFirmName(entry.Firm), Reference: entry.Reference,
 	}
 	if entry.HasCounterparty {

@@ -452,11 +452,16 @@ type Transfer struct {
 	Reference     string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	DebitAccount  uint64 `protobuf:"varint,4,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
 	CreditAccount uint64 `protobuf:"varint,5,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
-	// The amount in minor units.
+	// Equals amount_minor_units, unlike Entry.amount. Prefer the two fields that name their unit.
 	Amount uint64 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	Asset  string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
 	// The result code, such as "settled" or "insufficient_funds". A settled action is "applied".
-	Status        string `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Status string `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	// The amount as a decimal, such as "12.50". It is empty for an action.
+	AmountDecimal    string `protobuf:"bytes,9,opt,name=amount_decimal,json=amountDecimal,proto3" json:"amount_decimal,omitempty"`
+	AmountMinorUnits uint64 `protobuf:"varint,10,opt,name=amount_minor_units,json=amountMinorUnits,proto3" json:"amount_minor_units,omitempty"`
+	// The decimal places of the asset.
+	Decimals      uint32 `protobuf:"varint,11,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +552,27 @@ func (x *Transfer) GetStatus() string {
 	return ""
 }
 
+func (x *Transfer) GetAmountDecimal() string {
+	if x != nil {
+		return x.AmountDecimal
+	}
+	return ""
+}
+
+func (x *Transfer) GetAmountMinorUnits() uint64 {
+	if x != nil {
+		return x.AmountMinorUnits
+	}
+	return 0
+}
+
+func (x *Transfer) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
+}
+
 var File_zuvaro_v1_common_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_common_proto_rawDesc = "" +
@@ -572,7 +598,7 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\fOutcomeProof\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xff\x01\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xf0\x02\n" +
 	"\bTransfer\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x1c\n" +
@@ -581,7 +607,11 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\x0ecredit_account\x18\x05 \x01(\x04R\rcreditAccount\x12\x16\n" +
 	"\x06amount\x18\x06 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05asset\x18\a \x01(\tR\x05asset\x12\x16\n" +
-	"\x06status\x18\b \x01(\tR\x06status*\xdc\x04\n" +
+	"\x06status\x18\b \x01(\tR\x06status\x12%\n" +
+	"\x0eamount_decimal\x18\t \x01(\tR\ramountDecimal\x12,\n" +
+	"\x12amount_minor_units\x18\n" +
+	" \x01(\x04R\x10amountMinorUnits\x12\x1a\n" +
+	"\bdecimals\x18\v \x01(\rR\bdecimals*\xdc\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x01\x12\x1d\n" +

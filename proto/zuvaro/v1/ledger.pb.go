@@ -1899,6 +1899,305 @@ func (x *AccountRange) GetProof() []byte {
 	return nil
 }
 
+// AccountDetails is what every member may know of an account.
+type AccountDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The name of the owner.
+	Firm  string `protobuf:"bytes,2,opt,name=firm,proto3" json:"firm,omitempty"`
+	Asset string `protobuf:"bytes,3,opt,name=asset,proto3" json:"asset,omitempty"`
+	// The decimal places of the asset.
+	Decimals      uint32 `protobuf:"varint,4,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	IsClosed      bool   `protobuf:"varint,5,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountDetails) Reset() {
+	*x = AccountDetails{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountDetails) ProtoMessage() {}
+
+func (x *AccountDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountDetails.ProtoReflect.Descriptor instead.
+func (*AccountDetails) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AccountDetails) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AccountDetails) GetFirm() string {
+	if x != nil {
+		return x.Firm
+	}
+	return ""
+}
+
+func (x *AccountDetails) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *AccountDetails) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
+}
+
+func (x *AccountDetails) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+type LookUpAccountsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpAccountsRequest) Reset() {
+	*x = LookUpAccountsRequest{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpAccountsRequest) ProtoMessage() {}
+
+func (x *LookUpAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpAccountsRequest.ProtoReflect.Descriptor instead.
+func (*LookUpAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LookUpAccountsRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type LookUpAccountsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// In request order. An account is left out if it does not exist at height.
+	Accounts      []*AccountDetails `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpAccountsResponse) Reset() {
+	*x = LookUpAccountsResponse{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpAccountsResponse) ProtoMessage() {}
+
+func (x *LookUpAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpAccountsResponse.ProtoReflect.Descriptor instead.
+func (*LookUpAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LookUpAccountsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LookUpAccountsResponse) GetAccounts() []*AccountDetails {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+type ListAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Firm  string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
+	// The id of the last account of the previous page, from any node. Unset selects the first page.
+	AfterId *uint64 `protobuf:"varint,2,opt,name=after_id,json=afterId,proto3,oneof" json:"after_id,omitempty"`
+	// The most accounts in the page; 0 selects the limit.
+	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListAccountsRequest) GetFirm() string {
+	if x != nil {
+		return x.Firm
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetAfterId() uint64 {
+	if x != nil && x.AfterId != nil {
+		return *x.AfterId
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ListAccountsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// In the order of their opening, closed ones included. GetAccounts returns their balances.
+	Accounts      []*AccountDetails `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	HasMore       bool              `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsResponse) Reset() {
+	*x = ListAccountsResponse{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsResponse) ProtoMessage() {}
+
+func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListAccountsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListAccountsResponse) GetAccounts() []*AccountDetails {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 type ListAssetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1907,7 +2206,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2218,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2231,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 type ListAssetsResponse struct {
@@ -1945,7 +2244,7 @@ type ListAssetsResponse struct {
 
 func (x *ListAssetsResponse) Reset() {
 	*x = ListAssetsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2256,7 @@ func (x *ListAssetsResponse) String() string {
 func (*ListAssetsResponse) ProtoMessage() {}
 
 func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2269,7 @@ func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsResponse.ProtoReflect.Descriptor instead.
 func (*ListAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAssetsResponse) GetHeight() uint64 {
@@ -1999,7 +2298,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2310,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2323,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Asset) GetCode() string {
@@ -2056,7 +2355,7 @@ type ListFirmsRequest struct {
 
 func (x *ListFirmsRequest) Reset() {
 	*x = ListFirmsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2367,7 @@ func (x *ListFirmsRequest) String() string {
 func (*ListFirmsRequest) ProtoMessage() {}
 
 func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2380,7 @@ func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsRequest.ProtoReflect.Descriptor instead.
 func (*ListFirmsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type ListFirmsResponse struct {
@@ -2094,7 +2393,7 @@ type ListFirmsResponse struct {
 
 func (x *ListFirmsResponse) Reset() {
 	*x = ListFirmsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2405,7 @@ func (x *ListFirmsResponse) String() string {
 func (*ListFirmsResponse) ProtoMessage() {}
 
 func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2418,7 @@ func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsResponse.ProtoReflect.Descriptor instead.
 func (*ListFirmsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListFirmsResponse) GetHeight() uint64 {
@@ -2148,7 +2447,7 @@ type Firm struct {
 
 func (x *Firm) Reset() {
 	*x = Firm{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2459,7 @@ func (x *Firm) String() string {
 func (*Firm) ProtoMessage() {}
 
 func (x *Firm) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2472,7 @@ func (x *Firm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firm.ProtoReflect.Descriptor instead.
 func (*Firm) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Firm) GetId() uint32 {
@@ -2343,7 +2642,27 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"firstIndex\x12\x19\n" +
 	"\bfirm_ids\x18\x02 \x03(\rR\afirmIds\x12\x14\n" +
 	"\x05salts\x18\x03 \x01(\fR\x05salts\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x13\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x83\x01\n" +
+	"\x0eAccountDetails\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
+	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x1a\n" +
+	"\bdecimals\x18\x04 \x01(\rR\bdecimals\x12\x1b\n" +
+	"\tis_closed\x18\x05 \x01(\bR\bisClosed\")\n" +
+	"\x15LookUpAccountsRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
+	"\x16LookUpAccountsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x125\n" +
+	"\baccounts\x18\x02 \x03(\v2\x19.zuvaro.v1.AccountDetailsR\baccounts\"s\n" +
+	"\x13ListAccountsRequest\x12\x12\n" +
+	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1e\n" +
+	"\bafter_id\x18\x02 \x01(\x04H\x00R\aafterId\x88\x01\x01\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSizeB\v\n" +
+	"\t_after_id\"\x80\x01\n" +
+	"\x14ListAccountsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x125\n" +
+	"\baccounts\x18\x02 \x03(\v2\x19.zuvaro.v1.AccountDetailsR\baccounts\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x13\n" +
 	"\x11ListAssetsRequest\"V\n" +
 	"\x12ListAssetsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
@@ -2359,7 +2678,7 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x04Firm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\fis_suspended\x18\x03 \x01(\bR\visSuspended2\xd5\x05\n" +
+	"\fis_suspended\x18\x03 \x01(\bR\visSuspended2\xfd\x06\n" +
 	"\rLedgerService\x12T\n" +
 	"\rSubmitBatches\x12\x1f.zuvaro.v1.SubmitBatchesRequest\x1a .zuvaro.v1.SubmitBatchesResponse0\x01\x12L\n" +
 	"\vSubmitBatch\x12\x1d.zuvaro.v1.SubmitBatchRequest\x1a\x1e.zuvaro.v1.SubmitBatchResponse\x12X\n" +
@@ -2368,7 +2687,9 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\vGetTransfer\x12\x1d.zuvaro.v1.GetTransferRequest\x1a\x1e.zuvaro.v1.GetTransferResponse\x12I\n" +
 	"\n" +
 	"GetAccount\x12\x1c.zuvaro.v1.GetAccountRequest\x1a\x1d.zuvaro.v1.GetAccountResponse\x12L\n" +
-	"\vGetAccounts\x12\x1d.zuvaro.v1.GetAccountsRequest\x1a\x1e.zuvaro.v1.GetAccountsResponse\x12I\n" +
+	"\vGetAccounts\x12\x1d.zuvaro.v1.GetAccountsRequest\x1a\x1e.zuvaro.v1.GetAccountsResponse\x12U\n" +
+	"\x0eLookUpAccounts\x12 .zuvaro.v1.LookUpAccountsRequest\x1a!.zuvaro.v1.LookUpAccountsResponse\x12O\n" +
+	"\fListAccounts\x12\x1e.zuvaro.v1.ListAccountsRequest\x1a\x1f.zuvaro.v1.ListAccountsResponse\x12I\n" +
 	"\n" +
 	"ListAssets\x12\x1c.zuvaro.v1.ListAssetsRequest\x1a\x1d.zuvaro.v1.ListAssetsResponse\x12F\n" +
 	"\tListFirms\x12\x1b.zuvaro.v1.ListFirmsRequest\x1a\x1c.zuvaro.v1.ListFirmsResponseBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
@@ -2385,7 +2706,7 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
 	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
@@ -2413,77 +2734,88 @@ var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*GetAccountsResponse)(nil),     // 23: zuvaro.v1.GetAccountsResponse
 	(*AccountsProof)(nil),           // 24: zuvaro.v1.AccountsProof
 	(*AccountRange)(nil),            // 25: zuvaro.v1.AccountRange
-	(*ListAssetsRequest)(nil),       // 26: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),      // 27: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                   // 28: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),        // 29: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),       // 30: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                    // 31: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),          // 32: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                   // 33: zuvaro.v1.Error
-	(*Position)(nil),                // 34: zuvaro.v1.Position
-	(*OutcomeProof)(nil),            // 35: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),             // 36: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                // 37: zuvaro.v1.Transfer
+	(*AccountDetails)(nil),          // 26: zuvaro.v1.AccountDetails
+	(*LookUpAccountsRequest)(nil),   // 27: zuvaro.v1.LookUpAccountsRequest
+	(*LookUpAccountsResponse)(nil),  // 28: zuvaro.v1.LookUpAccountsResponse
+	(*ListAccountsRequest)(nil),     // 29: zuvaro.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),    // 30: zuvaro.v1.ListAccountsResponse
+	(*ListAssetsRequest)(nil),       // 31: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),      // 32: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                   // 33: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),        // 34: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),       // 35: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                    // 36: zuvaro.v1.Firm
+	(*ConfirmedBlock)(nil),          // 37: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                   // 38: zuvaro.v1.Error
+	(*Position)(nil),                // 39: zuvaro.v1.Position
+	(*OutcomeProof)(nil),            // 40: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),             // 41: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                // 42: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	32, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	37, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	3,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
 	2,  // 2: zuvaro.v1.SubmitBatchesResponse.windows:type_name -> zuvaro.v1.FirmWindow
 	4,  // 3: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	33, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	38, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
 	5,  // 5: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	34, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	34, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	35, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	39, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	39, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	40, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
 	8,  // 9: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	32, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	37, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	3,  // 11: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	34, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	39, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
 	10, // 13: zuvaro.v1.CheckReferencesRequest.transfers:type_name -> zuvaro.v1.TransferTerms
-	36, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	41, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
 	12, // 15: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	34, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	34, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	32, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	35, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	39, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	39, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	37, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	40, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
 	15, // 20: zuvaro.v1.GetReceiptsResponse.subsets:type_name -> zuvaro.v1.OutcomeSubset
-	32, // 21: zuvaro.v1.OutcomeSubset.block:type_name -> zuvaro.v1.ConfirmedBlock
-	34, // 22: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	37, // 23: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	32, // 24: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	35, // 25: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	37, // 21: zuvaro.v1.OutcomeSubset.block:type_name -> zuvaro.v1.ConfirmedBlock
+	39, // 22: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	42, // 23: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	37, // 24: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	40, // 25: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
 	18, // 26: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
 	19, // 27: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
 	18, // 28: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
 	19, // 29: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
 	24, // 30: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
 	25, // 31: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
-	28, // 32: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	31, // 33: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 34: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	6,  // 35: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	9,  // 36: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	13, // 37: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	16, // 38: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	20, // 39: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	22, // 40: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	26, // 41: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	29, // 42: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 43: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	7,  // 44: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	11, // 45: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	14, // 46: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	17, // 47: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	21, // 48: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	23, // 49: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	27, // 50: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	30, // 51: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	26, // 32: zuvaro.v1.LookUpAccountsResponse.accounts:type_name -> zuvaro.v1.AccountDetails
+	26, // 33: zuvaro.v1.ListAccountsResponse.accounts:type_name -> zuvaro.v1.AccountDetails
+	33, // 34: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	36, // 35: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 36: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	6,  // 37: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	9,  // 38: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	13, // 39: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	16, // 40: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	20, // 41: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	22, // 42: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	27, // 43: zuvaro.v1.LedgerService.LookUpAccounts:input_type -> zuvaro.v1.LookUpAccountsRequest
+	29, // 44: zuvaro.v1.LedgerService.ListAccounts:input_type -> zuvaro.v1.ListAccountsRequest
+	31, // 45: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	34, // 46: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 47: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	7,  // 48: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	11, // 49: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	14, // 50: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	17, // 51: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	21, // 52: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	23, // 53: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	28, // 54: zuvaro.v1.LedgerService.LookUpAccounts:output_type -> zuvaro.v1.LookUpAccountsResponse
+	30, // 55: zuvaro.v1.LedgerService.ListAccounts:output_type -> zuvaro.v1.ListAccountsResponse
+	32, // 56: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	35, // 57: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	47, // [47:58] is the sub-list for method output_type
+	36, // [36:47] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -2492,13 +2824,14 @@ func file_zuvaro_v1_ledger_proto_init() {
 		return
 	}
 	file_zuvaro_v1_common_proto_init()
+	file_zuvaro_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

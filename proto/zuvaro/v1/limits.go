@@ -22,9 +22,9 @@ const (
 	MaxReceiptPositions = 4096
 	// MaxHistoryProofs bounds the heights of GetHistoryProofs.
 	MaxHistoryProofs = 256
-	// MaxAccounts bounds the ids of GetAccounts.
+	// MaxAccounts bounds the ids of GetAccounts and LookUpAccounts.
 	MaxAccounts = 20_000
-	// MaxPageSize bounds the outcomes in a page of GetStatement and ReadFeed.
+	// MaxPageSize bounds the outcomes in a page of GetStatement and ReadFeed, and the elements in a page of a list.
 	MaxPageSize = 10_000
 	// MaxEvidenceFiles bounds the proof files of SubmitEvidence.
 	MaxEvidenceFiles = 4

@@ -30,7 +30,7 @@ type Entry struct {
 	Account uint64 `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
 	// "debit" or "credit".
 	Direction string `protobuf:"bytes,4,opt,name=direction,proto3" json:"direction,omitempty"`
-	// The unsigned amount as a decimal, such as "12.50".
+	// Equals amount_decimal, unlike Transfer.amount. Prefer the two fields that name their unit.
 	Amount           string `protobuf:"bytes,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	AmountMinorUnits uint64 `protobuf:"varint,6,opt,name=amount_minor_units,json=amountMinorUnits,proto3" json:"amount_minor_units,omitempty"`
 	Asset            string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
@@ -39,8 +39,10 @@ type Entry struct {
 	// Unset for a mint, a burn and a bond.
 	CounterpartyAccount *uint64 `protobuf:"varint,9,opt,name=counterparty_account,json=counterpartyAccount,proto3,oneof" json:"counterparty_account,omitempty"`
 	// The name of the firm that owns the reference.
-	Firm          string `protobuf:"bytes,10,opt,name=firm,proto3" json:"firm,omitempty"`
-	Reference     string `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
+	Firm      string `protobuf:"bytes,10,opt,name=firm,proto3" json:"firm,omitempty"`
+	Reference string `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The unsigned amount as a decimal, such as "12.50".
+	AmountDecimal string `protobuf:"bytes,12,opt,name=amount_decimal,json=amountDecimal,proto3" json:"amount_decimal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Entry) GetFirm() string {
 func (x *Entry) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *Entry) GetAmountDecimal() string {
+	if x != nil {
+		return x.AmountDecimal
 	}
 	return ""
 }
@@ -789,7 +798,7 @@ var File_zuvaro_v1_query_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15zuvaro/v1/query.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\x1a\x16zuvaro/v1/ledger.proto\"\x84\x03\n" +
+	"\x15zuvaro/v1/query.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\x1a\x16zuvaro/v1/ledger.proto\"\xab\x03\n" +
 	"\x05Entry\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x18\n" +
@@ -802,7 +811,8 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\x14counterparty_account\x18\t \x01(\x04H\x00R\x13counterpartyAccount\x88\x01\x01\x12\x12\n" +
 	"\x04firm\x18\n" +
 	" \x01(\tR\x04firm\x12\x1c\n" +
-	"\treference\x18\v \x01(\tR\treferenceB\x17\n" +
+	"\treference\x18\v \x01(\tR\treference\x12%\n" +
+	"\x0eamount_decimal\x18\f \x01(\tR\ramountDecimalB\x17\n" +
 	"\x15_counterparty_account\"`\n" +
 	"\x11GetBalanceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +

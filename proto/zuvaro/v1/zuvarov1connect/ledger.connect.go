@@ -54,6 +54,12 @@ const (
 	// LedgerServiceGetAccountsProcedure is the fully-qualified name of the LedgerService's GetAccounts
 	// RPC.
 	LedgerServiceGetAccountsProcedure = "/zuvaro.v1.LedgerService/GetAccounts"
+	// LedgerServiceLookUpAccountsProcedure is the fully-qualified name of the LedgerService's
+	// LookUpAccounts RPC.
+	LedgerServiceLookUpAccountsProcedure = "/zuvaro.v1.LedgerService/LookUpAccounts"
+	// LedgerServiceListAccountsProcedure is the fully-qualified name of the LedgerService's
+	// ListAccounts RPC.
+	LedgerServiceListAccountsProcedure = "/zuvaro.v1.LedgerService/ListAccounts"
 	// LedgerServiceListAssetsProcedure is the fully-qualified name of the LedgerService's ListAssets
 	// RPC.
 	LedgerServiceListAssetsProcedure = "/zuvaro.v1.LedgerService/ListAssets"
@@ -82,6 +88,10 @@ type LedgerServiceClient interface {
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetAccounts returns many accounts, all at one height. It requires a credential.
 	GetAccounts(context.Context, *connect.Request[v1.GetAccountsRequest]) (*connect.Response[v1.GetAccountsResponse], error)
+	// LookUpAccounts returns the owner, asset and state of any accounts. It requires the credential of any firm or auditor.
+	LookUpAccounts(context.Context, *connect.Request[v1.LookUpAccountsRequest]) (*connect.Response[v1.LookUpAccountsResponse], error)
+	// ListAccounts returns one page of a firm's accounts. It requires that firm's or an auditor's credential.
+	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
 	// ListAssets is public.
 	ListAssets(context.Context, *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error)
 	// ListFirms is public.
@@ -141,6 +151,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetAccounts")),
 			connect.WithClientOptions(opts...),
 		),
+		lookUpAccounts: connect.NewClient[v1.LookUpAccountsRequest, v1.LookUpAccountsResponse](
+			httpClient,
+			baseURL+LedgerServiceLookUpAccountsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("LookUpAccounts")),
+			connect.WithClientOptions(opts...),
+		),
+		listAccounts: connect.NewClient[v1.ListAccountsRequest, v1.ListAccountsResponse](
+			httpClient,
+			baseURL+LedgerServiceListAccountsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 		listAssets: connect.NewClient[v1.ListAssetsRequest, v1.ListAssetsResponse](
 			httpClient,
 			baseURL+LedgerServiceListAssetsProcedure,
@@ -165,6 +187,8 @@ type ledgerServiceClient struct {
 	getTransfer     *connect.Client[v1.GetTransferRequest, v1.GetTransferResponse]
 	getAccount      *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
 	getAccounts     *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
+	lookUpAccounts  *connect.Client[v1.LookUpAccountsRequest, v1.LookUpAccountsResponse]
+	listAccounts    *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
 	listAssets      *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
 	listFirms       *connect.Client[v1.ListFirmsRequest, v1.ListFirmsResponse]
 }
@@ -204,6 +228,16 @@ func (c *ledgerServiceClient) GetAccounts(ctx context.Context, req *connect.Requ
 	return c.getAccounts.CallUnary(ctx, req)
 }
 
+// LookUpAccounts calls zuvaro.v1.LedgerService.LookUpAccounts.
+func (c *ledgerServiceClient) LookUpAccounts(ctx context.Context, req *connect.Request[v1.LookUpAccountsRequest]) (*connect.Response[v1.LookUpAccountsResponse], error) {
+	return c.lookUpAccounts.CallUnary(ctx, req)
+}
+
+// ListAccounts calls zuvaro.v1.LedgerService.ListAccounts.
+func (c *ledgerServiceClient) ListAccounts(ctx context.Context, req *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
+	return c.listAccounts.CallUnary(ctx, req)
+}
+
 // ListAssets calls zuvaro.v1.LedgerService.ListAssets.
 func (c *ledgerServiceClient) ListAssets(ctx context.Context, req *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error) {
 	return c.listAssets.CallUnary(ctx, req)
@@ -235,6 +269,10 @@ type LedgerServiceHandler interface {
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetAccounts returns many accounts, all at one height. It requires a credential.
 	GetAccounts(context.Context, *connect.Request[v1.GetAccountsRequest]) (*connect.Response[v1.GetAccountsResponse], error)
+	// LookUpAccounts returns the owner, asset and state of any accounts. It requires the credential of any firm or auditor.
+	LookUpAccounts(context.Context, *connect.Request[v1.LookUpAccountsRequest]) (*connect.Response[v1.LookUpAccountsResponse], error)
+	// ListAccounts returns one page of a firm's accounts. It requires that firm's or an auditor's credential.
+	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
 	// ListAssets is public.
 	ListAssets(context.Context, *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error)
 	// ListFirms is public.
@@ -290,6 +328,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceLookUpAccountsHandler := connect.NewUnaryHandler(
+		LedgerServiceLookUpAccountsProcedure,
+		svc.LookUpAccounts,
+		connect.WithSchema(ledgerServiceMethods.ByName("LookUpAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListAccountsHandler := connect.NewUnaryHandler(
+		LedgerServiceListAccountsProcedure,
+		svc.ListAccounts,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListAssetsHandler := connect.NewUnaryHandler(
 		LedgerServiceListAssetsProcedure,
 		svc.ListAssets,
@@ -318,6 +368,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountsProcedure:
 			ledgerServiceGetAccountsHandler.ServeHTTP(w, r)
+		case LedgerServiceLookUpAccountsProcedure:
+			ledgerServiceLookUpAccountsHandler.ServeHTTP(w, r)
+		case LedgerServiceListAccountsProcedure:
+			ledgerServiceListAccountsHandler.ServeHTTP(w, r)
 		case LedgerServiceListAssetsProcedure:
 			ledgerServiceListAssetsHandler.ServeHTTP(w, r)
 		case LedgerServiceListFirmsProcedure:
@@ -357,6 +411,14 @@ func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *connect.Re
 
 func (UnimplementedLedgerServiceHandler) GetAccounts(context.Context, *connect.Request[v1.GetAccountsRequest]) (*connect.Response[v1.GetAccountsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.GetAccounts is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) LookUpAccounts(context.Context, *connect.Request[v1.LookUpAccountsRequest]) (*connect.Response[v1.LookUpAccountsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.LookUpAccounts is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.ListAccounts is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListAssets(context.Context, *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error) {
