@@ -74,6 +74,7 @@ type Cluster struct {
 	referenceCount uint64
 	skipsAdmission bool
 	processors     map[int]*simnet.Processor
+	outage         outage
 	// report is nil outside the measured time of Run.
 	report *Report
 	err    error
@@ -176,7 +177,7 @@ func (c *Cluster) StopNode(stopped *Node) {
 }
 
 func (c *Cluster) interceptMessage(message *simnet.Message) bool {
-	if c.Nodes[message.From.Label].dropsMessage(message) {
+	if c.Nodes[message.From.Label].dropsMessage(message) || c.crossesCut(message) {
 		return false
 	}
 	if c.chargeMessage(message); c.report != nil {

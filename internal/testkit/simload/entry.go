@@ -30,8 +30,25 @@ func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {
 	return entry.gate.EnqueueBatch(c.GetTime(), batch, "")
 }
 
+// signBundle adds the attestations of firms with over a third of the power if the batches are another firm's.
 func (c *Cluster) signBundle(entry *Node, batches ...*types.Batch) *types.Bundle {
-	return c.Chain.SignBundle(entry.Endpoint.Label, batches)
+	var attesters []int
+	if firm := batches[0].GetRowFirm(0); firm != entry.Firm {
+		validators, power := c.Chain.Genesis.Validators, types.Power(0)
+		for index, node := range c.Nodes {
+			if node.Firm == firm {
+				continue
+			}
+			if index == 0 || node.Firm != c.Nodes[index-1].Firm {
+				if 3*power > validators.GetTotalPower() {
+					break
+				}
+				attesters = append(attesters, index)
+			}
+			power += validators.GetValidator(index).Power
+		}
+	}
+	return c.Chain.SignBundle(entry.Endpoint.Label, batches, attesters...)
 }
 
 func (c *Cluster) scheduleBundling(entry *Node) {
@@ -43,7 +60,8 @@ func (c *Cluster) scheduleBundling(entry *Node) {
 		entry.isBundlingScheduled, entry.nextBundleTime = false, c.GetTime()+bundleInterval
 		for batches := entry.gate.TakeAdmittedBatches(); len(batches) > 0; {
 			batchCount := 1
-			for work := batches[0].GetWork(); batchCount < len(batches) && work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
+			for work := batches[0].GetWork(); batchCount < len(batches) && batches[batchCount].GetRowFirm(0) == batches[0].GetRowFirm(0) &&
+				work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
 				work += batches[batchCount].GetWork()
 			}
 			c.submitBundle(entry, batches[:batchCount])

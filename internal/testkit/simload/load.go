@@ -31,6 +31,7 @@ type Load struct {
 }
 
 type submission struct {
+	batch      *types.Batch
 	submitTime time.Duration
 	// height is 0 until a block includes the batch. report is nil for a batch of the warm-up.
 	height  types.Height
@@ -103,7 +104,8 @@ func (c *Cluster) submitBatch(entry *Node, transferCount int, isQuiet bool) {
 		transfers[index] = types.Transfer{Debit: debit, Credit: credit, Amount: 1, Reference: fmt.Sprintf("%0*X", referenceLength, c.referenceCount)}
 		debit, credit = credit, debit
 	}
-	batch, submitted := c.Chain.SignTransfers(entry.State.GetView().GetHeight()-1, transfers...), &submission{submitTime: c.GetTime(), report: c.report, isQuiet: isQuiet}
+	batch := c.Chain.SignTransfers(entry.State.GetView().GetHeight()-1, transfers...)
+	submitted := &submission{batch: batch, submitTime: c.GetTime(), report: c.report, isQuiet: isQuiet}
 	if c.report != nil {
 		if c.report.BatchCount++; isQuiet {
 			c.report.QuietBatchCount++
