@@ -2,7 +2,12 @@
 // code with the ledger and is the oracle for benchmark runs and process-level tests.
 package ledgermodel
 
-import "maps"
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+)
 
 // The statuses of an executed transfer, as results.csv spells them.
 const (
@@ -11,6 +16,7 @@ const (
 	AssetMismatch     = "asset_mismatch"
 	InsufficientFunds = "insufficient_funds"
 	GroupFailed       = "group_failed"
+	Waiting           = "waiting"
 )
 
 // Account is the asset and the balance of one account, in minor units.
@@ -68,4 +74,45 @@ func (l Ledger) getStatus(transfer Transfer) string {
 	default:
 		return Settled
 	}
+}
+
+// ExecuteOrQueue is Execute for a group with wait. An unfunded one moves nothing, and each of its rows is Waiting.
+func (l Ledger) ExecuteOrQueue(group []Transfer) []string {
+	for index, transfer := range group {
+		if status := l.getStatus(transfer); status != Settled && status != InsufficientFunds {
+			statuses := slices.Repeat([]string{GroupFailed}, len(group))
+			statuses[index] = status
+			return statuses
+		}
+	}
+	if statuses := l.Execute(group); statuses[0] == Settled {
+		return statuses
+	}
+	return slices.Repeat([]string{Waiting}, len(group))
+}
+
+// SettleSet applies the net effect of the waiting rows that one block's closing step settled. If a balance
+// would leave the range from 0 to 2^63-1, it changes nothing and returns an error.
+func (l Ledger) SettleSet(transfers []Transfer) error {
+	balances := map[uint64]*big.Int{}
+	getBalance := func(id uint64) *big.Int {
+		if balances[id] == nil {
+			balances[id] = new(big.Int).SetUint64(l[id].Balance)
+		}
+		return balances[id]
+	}
+	for _, transfer := range transfers {
+		amount, debit, credit := new(big.Int).SetUint64(transfer.Amount), getBalance(transfer.Debit), getBalance(transfer.Credit)
+		debit.Sub(debit, amount)
+		credit.Add(credit, amount)
+	}
+	for id, balance := range balances {
+		if balance.Sign() < 0 || !balance.IsInt64() {
+			return fmt.Errorf("a set of %d settled rows leaves account %d with %s minor units, expected 0 to 2^63-1", len(transfers), id, balance)
+		}
+	}
+	for id, balance := range balances {
+		l[id] = Account{l[id].Asset, balance.Uint64()}
+	}
+	return nil
 }

@@ -37,3 +37,23 @@ func TestExecute(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingRowsSettleOnlyAsASetThatFits(t *testing.T) {
+	ledger := Ledger{1: {"USD", 50}, 2: {"USD", 50}}
+	forward, back := Transfer{1, 2, 110, "USD"}, Transfer{2, 1, 100, "USD"}
+	if statuses := ledger.ExecuteOrQueue([]Transfer{forward}); statuses[0] != Waiting {
+		t.Errorf("the unfunded row has status %s, expected %s", statuses[0], Waiting)
+	}
+	if statuses := ledger.ExecuteOrQueue([]Transfer{back, {1, 9, 1, "USD"}}); !slices.Equal(statuses, []string{GroupFailed, UnknownAccount}) {
+		t.Errorf("the group with an unknown account has statuses %v", statuses)
+	}
+	const maxAmount = 1<<63 - 1
+	for _, set := range [][]Transfer{{forward}, {{1, 2, maxAmount, "USD"}, {1, 2, maxAmount, "USD"}, {1, 2, 2, "USD"}}} {
+		if ledger.SettleSet(set) == nil {
+			t.Errorf("the set %v settled, expected an error", set)
+		}
+	}
+	if err := ledger.SettleSet([]Transfer{forward, back}); err != nil || !maps.Equal(ledger, Ledger{1: {"USD", 40}, 2: {"USD", 60}}) {
+		t.Errorf("the offsetting rows give balances %v and error %v", ledger, err)
+	}
+}
