@@ -79,8 +79,8 @@ type attemptEvent struct {
 // runAttempt sends the batches and reports each message after verifying it. It reads only the
 // immutable parts of batches and entries.
 func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attemptEvent) {
-	a.node.attemptCount.Add(1)
-	defer a.node.attemptCount.Add(-1)
+	a.node.openRequestCount.Add(1)
+	defer a.node.openRequestCount.Add(-1)
 	sendEvent := func(event attemptEvent) {
 		select {
 		case events <- event:

@@ -170,7 +170,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		f.ownNodes = slices.DeleteFunc(slices.Clone(trustedNodes), func(n *node) bool { return !n.isOwnedBy(key.Firm) })
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
 		f.queue = newFirmQueue(&f.checks, &c.pool.uploadDeadline, len(keys))
-		f.checks.uploads = &f.queue.uploads
+		f.checks.uploads, f.queue.index = &f.queue.uploads, len(c.firms)
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 			return c.lookUpReferences(ctx, f, transfers, minHeight)
 		}

@@ -128,7 +128,7 @@ func (d *delivery) sendDueBatches(ctx context.Context) {
 			continue
 		}
 		if entryNode == nil {
-			entryNode = d.pool.selectEntryNode(d.previousNodes)
+			entryNode = d.pool.selectEntryNode(d.previousNodes, d.queue)
 		}
 		count, byteCount := 1, len(due[0].data)
 		for ; count < len(due) && byteCount+len(due[count].data) <= min(entryNode.bodyLimit.getBytes(), int(2*limit)); count++ {
@@ -389,7 +389,7 @@ func (d *delivery) abandonStalledAttempts() {
 func (d *delivery) abandonAttempt(a *attempt) {
 	switch a.stall {
 	case silenceStall:
-		a.node.markDown(0)
+		d.pool.markSilent(a.node)
 	case omissionStall:
 		a.node.avoidAsEntry()
 		d.overdueCount++

@@ -28,6 +28,8 @@ var errBacklogTimeout = fmt.Errorf("%w: the row waited in the client behind earl
 
 // firmQueue holds the entries of one firm, unchecked and unsigned, until both of its windows have space.
 type firmQueue struct {
+	// index differs between the queues of a client.
+	index   int
 	commits commitWindow
 	uploads uploadWindow
 	// checks is nil in the queue of the drafts for which the client holds no key.

@@ -9,8 +9,9 @@ const (
 	// A firm uses one of its own nodes for each workPerOwnNode in its commit window. So a small firm keeps one
 	// connection warm, and a large one spreads the work of an entry node.
 	workPerOwnNode = 16_384
-	// foreignEntryNodeCount other nodes take turns. If one withholds batches, those of the second overtake them.
-	foreignEntryNodeCount = 2
+	// At least foreignEntryNodeCount other nodes take turns. If one withholds batches, those of the second overtake them.
+	// They have the load of their own firm too, and fetch attestations, so one more is used for each workPerForeignNode.
+	foreignEntryNodeCount, workPerForeignNode = 2, workPerOwnNode / 2
 	// checkFailureMemory is how long an own node that could not check a batch counts as one without the index.
 	checkFailureMemory = 5 * time.Second
 )
@@ -73,11 +74,11 @@ func rankEntryNodes(candidates []*node) (nodes []*node, nearCount int) {
 	return append(near, far...), len(near)
 }
 
-// selectEntryNode rotates through the best near nodes of any firm, or through all nodes if none is healthy. previousNodes
+// selectEntryNode rotates the batches of queue through the best near nodes of any firm, or through all nodes if none is healthy. previousNodes
 // have had the same batches, the latest last. It returns one of them only once the avoided nodes have had the
 // batches too, because a node that was slow once may be the only one that works.
-func (p *nodePool) selectEntryNode(previousNodes []*node) *node {
-	nodes, nodeCount := p.getEntryCandidates(), foreignEntryNodeCount
+func (p *nodePool) selectEntryNode(previousNodes []*node, queue *firmQueue) *node {
+	nodes, nodeCount := p.getEntryCandidates(), foreignEntryNodeCount+int(queue.commits.activeWork.Load()/workPerForeignNode)
 	if len(nodes) == 0 {
 		nodes, nodeCount = p.nodes, len(p.nodes)
 	}
@@ -92,7 +93,13 @@ func (p *nodePool) selectEntryNode(previousNodes []*node) *node {
 		candidates = others
 	}
 	candidates, nearCount := rankEntryNodes(candidates)
-	return candidates[p.selectionCount.Add(1)%uint64(min(nearCount, nodeCount))]
+	// The client's firms start at different nodes, among those that have never refused or withheld a batch.
+	blamelessCount := slices.IndexFunc(candidates[:nearCount], func(n *node) bool { return !n.getEntryPenaltyEnd().IsZero() })
+	if blamelessCount >= 0 {
+		nearCount = min(nearCount, max(blamelessCount, nodeCount))
+	}
+	turn := int(p.selectionCount.Add(1) % uint64(min(nearCount, nodeCount)))
+	return candidates[(queue.index*foreignEntryNodeCount+turn)%nearCount]
 }
 
 // findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.

@@ -130,8 +130,8 @@ const (
 
 // askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
 // says so. Silence for the hedge delay and the transit time doubles the number of nodes that are asked. While a silent node keeps the
-// pass open, those with a transient error are asked again every maxBackoff. A response
-// that is still arriving is no silence. It fails only if the pass times out.
+// pass open, those with a transient error are asked again every maxBackoff. A node that
+// fails its probes is replaced at once. A response that is still arriving is no silence. It fails only if the pass times out.
 func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
 	ctx, cancel := context.WithTimeout(ctx, maxDownloadTime+r.workTime)
 	defer cancel()
@@ -140,12 +140,14 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
 	var hedgeDelay time.Duration
+	// silentNodes have been found silent since they were asked.
+	silence, silentNodes := pool.watchSilence(), map[*node]bool{}
 	listExpectedNodes := func() []*node {
-		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return startTimes[n].Before(hedges.hedgeTime) })
+		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return silentNodes[n] || startTimes[n].Before(hedges.hedgeTime) })
 	}
 	askNodes := func(minCount int) {
 		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(listExpectedNodes())); minCount, candidates = minCount-1, candidates[1:] {
-			startTimes[candidates[0]] = time.Now()
+			startTimes[candidates[0]], silentNodes[candidates[0]] = time.Now(), false
 			if !hedges.isComparison {
 				hedgeDelay = max(hedgeDelay, pool.getHedgeDelay()+r.workTime+candidates[0].getTransitTime())
 			}
@@ -171,6 +173,15 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 		case <-hedge.C:
 			if minCount, isDue := hedges.planHedge(hedgeDelay); isDue {
 				askNodes(minCount)
+			}
+		case <-silence:
+			if silence = pool.watchSilence(); !hedges.isComparison && !pool.downloads.isDownloading() {
+				for n := range startTimes {
+					silentNodes[n] = !n.isHealthy()
+				}
+				if candidates = moveToFront(candidates, (*node).mayBeHealthy); len(candidates) > 0 && candidates[0].mayBeHealthy() {
+					askNodes(0)
+				}
 			}
 		case <-timeout.C:
 			if !pool.downloads.isDownloading() {

@@ -59,6 +59,8 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 	lookup := request[*indexAnswer]{
 		getCandidates: f.getIndexNodes, workTime: max(time.Duration(len(transfers))*referenceLookupTime, upload.allowance),
 		send: func(ctx context.Context, n *node) (*indexAnswer, error) {
+			n.openRequestCount.Add(1)
+			defer n.openRequestCount.Add(-1)
 			answer, err := c.askIndexInParts(ctx, n, f, transfers, minHeight)
 			if err != nil {
 				if refusal := n.convertError(err); isPermanent(refusal) {

@@ -60,12 +60,13 @@ func (c *Client) monitorNodes() {
 		case <-probeTicker.C:
 			if tickCount++; c.pendingRowCount.Load() > 0 {
 				c.startProbes(probes, answers, tickCount)
+				c.witnesses.renewSurvey()
 			}
 		}
 	}
 }
 
-// startProbes probes the entry nodes, their standbys, and the nodes with batches or with few probes. Every slowProbeFactor-th
+// startProbes probes the entry nodes, their standbys, and the nodes with open requests or with few probes. Every slowProbeFactor-th
 // tick adds those that are down, and one more in turn, whose distance may have changed. Behind slow uploads, only that tick sends probes.
 func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
 	c.pool.updateNetworkDelay()
@@ -80,10 +81,11 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 		switch {
 		case !probe.startTime.IsZero():
 			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getSilenceLimit(n)-probeInterval/10 {
-				n.markDown(0)
+				c.pool.markSilent(n)
 			}
 		case uploadDelay > slowProbeFactor*probeInterval && tickCount%slowProbeFactor != 0:
-		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.attemptCount.Load() > 0 || (includesDownNodes && !n.isHealthy()):
+		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.openRequestCount.Load() > 0 || n.needsProbe.Load() || (includesDownNodes && !n.isHealthy()):
+			n.needsProbe.Store(false)
 			probe.startTime = time.Now().Add(uploadDelay)
 			claimedHeight := probe.claimedHeight
 			c.tasks.Go(func() { answers <- probeAnswer{node: n, height: c.probeNode(n, claimedHeight, uploadDelay)} })

@@ -49,8 +49,10 @@ type node struct {
 	audience string
 	// hasAnsweredSurvey says that the node's status arrived before the latest survey ended.
 	hasAnsweredSurvey atomic.Bool
-	// attemptCount submissions to the node are open.
-	attemptCount atomic.Int64
+	// openRequestCount submissions and reference checks are open at the node.
+	openRequestCount atomic.Int64
+	// needsProbe says that the node is down only because another node of its operator is silent.
+	needsProbe atomic.Bool
 	// roundTrip is in nanoseconds.
 	roundTrip atomic.Int64
 	peakDelay peakDelay

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -30,6 +31,10 @@ type nodePool struct {
 	downloads downloadMeter
 	// uploadDeadline is uploadWindow.deadline.
 	uploadDeadline latestTime
+
+	silenceMutex sync.Mutex
+	// nextSilence, unless it is nil, is closed when a healthy node is found silent.
+	nextSilence chan struct{}
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {
@@ -100,3 +105,34 @@ func (p *nodePool) getHedgeDelay() time.Duration {
 }
 
 func (p *nodePool) getAllNodes() []*node { return p.nodes }
+
+// markSilent marks n down. The other nodes of its operator may share its machine or site, and finding each of them silent
+// in turn would take seconds. So those that no probe watches are down too, until they have answered one.
+func (p *nodePool) markSilent(n *node) {
+	wasHealthy := n.isHealthy()
+	if n.markDown(0); !wasHealthy {
+		return
+	}
+	for _, sibling := range p.nodes {
+		if n.Firm != "" && sibling.Firm == n.Firm && sibling.openRequestCount.Load() == 0 && sibling.isHealthy() {
+			sibling.markDown(0)
+			sibling.needsProbe.Store(true)
+		}
+	}
+	p.silenceMutex.Lock()
+	defer p.silenceMutex.Unlock()
+	if p.nextSilence != nil {
+		close(p.nextSilence)
+		p.nextSilence = nil
+	}
+}
+
+// watchSilence returns a channel that is closed when the next healthy node is found silent.
+func (p *nodePool) watchSilence() <-chan struct{} {
+	p.silenceMutex.Lock()
+	defer p.silenceMutex.Unlock()
+	if p.nextSilence == nil {
+		p.nextSilence = make(chan struct{})
+	}
+	return p.nextSilence
+}

@@ -15,10 +15,10 @@ func TestResendsReachEveryHealthyNodeInTurnAndAvoidedOnesLast(t *testing.T) {
 	var d delivery
 	var selected []*node
 	for range 8 {
-		n := pool.selectEntryNode(d.previousNodes)
+		n := pool.selectEntryNode(d.previousNodes, new(firmQueue))
 		d.recordLatestNode(n)
 		selected = append(selected, n)
-		pool.selectEntryNode(nil) // Another delivery advances the shared rotation.
+		pool.selectEntryNode(nil, new(firmQueue)) // Another delivery advances the shared rotation.
 	}
 	if len(d.previousNodes) != 4 || slices.Contains(selected, down) || selected[3] != avoided || !slices.Equal(selected[:4], selected[4:]) {
 		t.Errorf("selected %v among %v, expected two passes over the last three nodes and then the first", selected, pool.nodes)
@@ -46,7 +46,7 @@ func TestBatchesGoToMoreOwnNodesAsTheLoadGrowsAndOtherwiseToTwoNearNodes(t *test
 		for index := range 2 * len(expected) {
 			n := c.selectOwnNode(f, nil, false)
 			if n == nil {
-				n = c.pool.selectEntryNode(nil)
+				n = c.pool.selectEntryNode(nil, f.queue)
 			}
 			if n != expected[index%len(expected)] {
 				t.Fatalf("selection %d at a work of %d is node %d", index, activeWork, slices.Index(c.pool.nodes, n))

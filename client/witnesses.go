@@ -71,6 +71,16 @@ func (t *witnessTracker) startSurvey() (waitForRule func(ctx context.Context)) {
 	}
 }
 
+// renewSurvey keeps the rule recent, so that a firm whose own nodes fail need not wait for a survey.
+func (t *witnessTracker) renewSurvey() {
+	t.mutex.Lock()
+	isDue := time.Since(t.surveyTime) > maxSurveyAge*3/4
+	t.mutex.Unlock()
+	if isDue && slices.ContainsFunc(t.client.pool.nodes, func(n *node) bool { return !n.IsOwn }) {
+		t.startSurvey()
+	}
+}
+
 // runSurvey asks every endpoint for its epoch and its convictions. It ends once all nodes have answered or failed, or firms
 // with more than two thirds of the power have answered and left no conviction in doubt, or at a timeout.
 func (t *witnessTracker) runSurvey() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 )
 
 const (
-	// hedgeDelay is the silence after which the next tier of nodes is asked.
-	hedgeDelay = 250 * time.Millisecond
 	// ownFirmTimeout is how long the firm's own nodes have before other firms decide.
 	ownFirmTimeout = time.Second
 	// lookupTimeout bounds one request to all tiers.
@@ -73,11 +70,13 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 	ownFirmTimer, lookupTimer := time.After(ownFirmTimeout+delay), time.After(lookupTimeout+2*delay+transport.GetSlowStartTime(len(payload), delay))
 	for isHedgeDue := false; !answers.isDecided(); {
 		if (isHedgeDue || count.openCount == 0) && len(tiers) > 0 {
+			var tierDelay time.Duration
 			for _, validator := range tiers[0] {
 				count.addRequest(validator.Firm)
 				s.sendRequest(open, validator, payload)
+				tierDelay = max(tierDelay, s.getHedgeDelay(validator.NodeKey))
 			}
-			tiers, hedgeTimer, isHedgeDue = tiers[1:], time.After(hedgeDelay), false
+			tiers, hedgeTimer, isHedgeDue = tiers[1:], time.After(tierDelay), false
 		}
 		if count.openCount == 0 {
 			return count.newError()
@@ -98,50 +97,6 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 		}
 	}
 	return nil
-}
-
-// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own that is not silent; its others, and the
-// assigned nodes of enough random firms to decide; the remaining assigned nodes; and the other nodes, which may have
-// kept an earlier assignment.
-func (s *Service) listTiers(count *responders) [][]*types.Validator {
-	directory, validators := count.directory, count.validators
-	firmIDs := map[string]types.FirmID{}
-	for index := range directory.Firms {
-		firmIDs[directory.Firms[index].Name] = directory.Firms[index].ID
-	}
-	var own, witnesses, assigned, unassigned []*types.Validator
-	var witnessFirms []string
-	hasEnoughWitnesses := false
-	for _, index := range rand.Perm(validators.GetCount()) {
-		switch validator := validators.GetValidator(index); {
-		case validator.NodeKey != s.self && !s.config.Network.IsConnected(validator.NodeKey):
-		case validator.Firm == count.ownFirm:
-			own = append(own, validator)
-		case count.rule.GetFirmPower(validator.Firm) == 0:
-		case !validators.GetIndexNode(validator, firmIDs[validator.Firm]).IsAssigned(count.firm):
-			unassigned = append(unassigned, validator)
-		case hasEnoughWitnesses:
-			assigned = append(assigned, validator)
-		default:
-			witnesses, witnessFirms = append(witnesses, validator), append(witnessFirms, validator.Firm)
-			hasEnoughWitnesses = count.rule.IsMetBy(witnessFirms, 0)
-		}
-	}
-	var first []*types.Validator
-	if index := slices.IndexFunc(own, func(validator *types.Validator) bool { return !s.isSilent(validator.NodeKey) }); index >= 0 {
-		first = []*types.Validator{own[index]}
-		own = slices.Delete(own, index, index+1)
-	}
-	tiers := [][]*types.Validator{first, append(witnesses, own...), assigned, unassigned}
-	return slices.DeleteFunc(tiers, func(tier []*types.Validator) bool { return len(tier) == 0 })
-}
-
-// isSilent reports whether peer has left a request without a response for hedgeDelay, and has sent none since.
-func (s *Service) isSilent(peer transport.PeerID) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	askTime, isAsked := s.askTimes[peer]
-	return isAsked && time.Since(askTime) >= hedgeDelay
 }
 
 func (s *Service) openLookup(candidateCount int) (id uint64, open *lookup) {

@@ -1,0 +1,100 @@
+package references
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// The next tier of nodes is asked after a silence of a round trip and answerTime, and at least hedgeDelay.
+	hedgeDelay, answerTime = 250 * time.Millisecond, 100 * time.Millisecond
+	// After silenceMemory a silent validator is tried again. Its response may have been lost with a link.
+	silenceMemory = 30 * time.Second
+	// nearTolerance is how much longer than that of the furthest needed witness the round trip of another may be.
+	nearTolerance = 15 * time.Millisecond
+)
+
+// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own, unless one of those is silent; its
+// others, and the assigned nodes of enough other firms to decide; the remaining assigned nodes; and the other nodes, which may have
+// kept an earlier assignment.
+func (s *Service) listTiers(count *responders) [][]*types.Validator {
+	directory, validators := count.directory, count.validators
+	firmIDs := map[string]types.FirmID{}
+	for index := range directory.Firms {
+		firmIDs[directory.Firms[index].Name] = directory.Firms[index].ID
+	}
+	var own, assigned, unassigned []*types.Validator
+	for _, index := range rand.Perm(validators.GetCount()) {
+		switch validator := validators.GetValidator(index); {
+		case validator.NodeKey != s.self && !s.config.Network.IsConnected(validator.NodeKey):
+		case validator.Firm == count.ownFirm:
+			own = append(own, validator)
+		case count.rule.GetFirmPower(validator.Firm) == 0:
+		case validators.GetIndexNode(validator, firmIDs[validator.Firm]).IsAssigned(count.firm):
+			assigned = append(assigned, validator)
+		default:
+			unassigned = append(unassigned, validator)
+		}
+	}
+	var first []*types.Validator
+	if len(own) > 0 && !slices.ContainsFunc(own, s.isSilent) { // A firm's validators tend to fail together.
+		first, own = own[:1], own[1:]
+	}
+	witnesses := s.selectWitnesses(assigned, count.rule)
+	assigned = slices.DeleteFunc(assigned, func(validator *types.Validator) bool { return slices.Contains(witnesses, validator) })
+	tiers := [][]*types.Validator{first, append(witnesses, own...), assigned, unassigned}
+	return slices.DeleteFunc(tiers, func(tier []*types.Validator) bool { return len(tier) == 0 })
+}
+
+// selectWitnesses returns candidates that meet rule, or all that are not silent if those do not. It minimizes the longest round trip,
+// and then their number: each gets a copy of the batches, and every validator verifies its attestation.
+func (s *Service) selectWitnesses(candidates []*types.Validator, rule *types.WitnessRule) []*types.Validator {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), s.isSilent)
+	if len(candidates) == 0 {
+		return nil
+	}
+	roundTrips := make(map[*types.Validator]time.Duration, len(candidates))
+	for _, validator := range candidates {
+		roundTrips[validator], _ = s.config.Network.GetRoundTrip(validator.NodeKey)
+	}
+	slices.SortStableFunc(candidates, func(a, b *types.Validator) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
+	maxRoundTrip := roundTrips[candidates[countNeededWitnesses(candidates, rule)-1]] + nearTolerance
+	candidates = slices.DeleteFunc(candidates, func(validator *types.Validator) bool { return roundTrips[validator] > maxRoundTrip })
+	slices.SortStableFunc(candidates, func(a, b *types.Validator) int {
+		return cmp.Compare(rule.GetFirmPower(b.Firm), rule.GetFirmPower(a.Firm))
+	})
+	return candidates[:countNeededWitnesses(candidates, rule)]
+}
+
+// countNeededWitnesses returns the length of the shortest prefix of candidates that meets rule, or of all if none does.
+func countNeededWitnesses(candidates []*types.Validator, rule *types.WitnessRule) int {
+	var firms []string
+	for _, validator := range candidates {
+		if firms = append(firms, validator.Firm); rule.IsMetBy(firms, 0) {
+			break
+		}
+	}
+	return len(firms)
+}
+
+func (s *Service) getHedgeDelay(peer transport.PeerID) time.Duration {
+	roundTrip, _ := transport.RemoveQuorumDelay(s.config.Network).GetRoundTrip(peer)
+	return max(hedgeDelay, roundTrip+answerTime)
+}
+
+// isSilent reports whether validator has left a request without a response for its hedge delay, and has sent none since.
+func (s *Service) isSilent(validator *types.Validator) bool {
+	s.mutex.Lock()
+	askTime, isAsked := s.askTimes[validator.NodeKey]
+	if isAsked && time.Since(askTime) > silenceMemory {
+		isAsked = false
+		delete(s.askTimes, validator.NodeKey)
+	}
+	s.mutex.Unlock()
+	return isAsked && time.Since(askTime) >= s.getHedgeDelay(validator.NodeKey)
+}

@@ -1,0 +1,65 @@
+package references
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// distantNetwork has a round trip to each peer.
+type distantNetwork struct {
+	responseChannel
+	roundTrips map[transport.PeerID]time.Duration
+}
+
+func (n distantNetwork) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
+	return n.roundTrips[peer], true
+}
+
+func TestWitnessesAreTheLargestFirmsWithinTheShortestSufficientRoundTrip(t *testing.T) {
+	const ms = time.Millisecond
+	network := distantNetwork{roundTrips: map[transport.PeerID]time.Duration{}}
+	validators := chaintest.NewFixture(chaintest.Options{FirmCount: 7}).Genesis.Validators.GetValidators()
+	var candidates []*types.Validator
+	for index, roundTrip := range []time.Duration{200 * ms, ms, 2 * ms, 3 * ms, 10 * ms, 80 * ms, 80 * ms} {
+		validators[index].Power, network.roundTrips[validators[index].NodeKey] = []types.Power{30, 5, 10, 20, 15, 10, 10}[index], roundTrip
+		candidates = append(candidates, &validators[index])
+	}
+	rule := types.NewWitnessRule(chaintest.Must(types.NewValidatorSet(validators)), nil)
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{config: Config{Network: network}, askTimes: map[transport.PeerID]time.Time{}}
+		expectWitnesses := func(expected ...int) {
+			t.Helper()
+			var indexes []int
+			for _, witness := range service.selectWitnesses(candidates, rule) {
+				indexes = append(indexes, slices.Index(candidates, witness))
+			}
+			if fmt.Sprint(indexes) != fmt.Sprint(expected) {
+				t.Errorf("witnesses = %v, expected %v", indexes, expected)
+			}
+		}
+		expectWitnesses(3, 4)
+		service.askTimes[candidates[3].NodeKey] = time.Now()
+		time.Sleep(hedgeDelay)
+		expectWitnesses(4, 2, 5)
+		time.Sleep(silenceMemory)
+		expectWitnesses(3, 4)
+	})
+}
+
+func TestOneSilentValidatorEndsTheWaitForItsFirm(t *testing.T) {
+	network := newScriptedNetwork(5*testFirmCount, map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused})
+	synctest.Test(t, func(t *testing.T) {
+		count := network.service.newResponders(0)
+		network.service.askTimes[network.service.listTiers(&count)[0][0].NodeKey] = time.Now().Add(-hedgeDelay)
+		if first := network.service.listTiers(&count)[0]; len(first) != 5+3 {
+			t.Errorf("the first tier has %d validators, expected the firm's 5 and 3 witnesses", len(first))
+		}
+	})
+}
