@@ -6,6 +6,7 @@
 package action
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -50,6 +51,33 @@ var actionKinds = kindTable[Action]{
 	13: {name: "withdraw_group", roles: types.RoleSubmit | types.RoleApprove, create: newValue[WithdrawGroup, Action]},
 	14: {name: "enact", roles: types.RoleAdmin | types.RoleSubmit, create: newValue[Enact, Action]},
 	15: {name: "set_daily_threshold", roles: types.RoleAdmin, create: newValue[SetDailyThreshold, Action]},
+	16: {name: "post_instruction", roles: types.RoleSubmit, create: newValue[PostInstruction, Action]},
+	17: {name: "post_cycle", roles: types.RoleSubmit, create: newValue[PostCycle, Action]},
+	18: {name: "cancel_instruction", roles: types.RoleSubmit | types.RoleApprove, create: newValue[CancelInstruction, Action]},
+	19: {name: "grant_mandate", roles: types.RoleAdmin, create: newValue[GrantMandate, Action]},
+	20: {name: "revoke_mandate", roles: types.RoleAdmin, create: newValue[RevokeMandate, Action]},
+	21: {name: "set_default_account", roles: types.RoleAdmin, create: newValue[SetDefaultAccount, Action]},
+}
+
+// These kind bytes are read without decoding the payload.
+const (
+	postGroupKind       = 11
+	postInstructionKind = 16
+	firstProtocol4Kind  = 16
+)
+
+// getKind returns the kind byte of payload, or 0 if it has no known one.
+func getKind(payload []byte) byte {
+	if len(payload) < 2 || payload[0] != formatVersion || !actionKinds.hasKind(payload[1]) {
+		return 0
+	}
+	return payload[1]
+}
+
+// IsKindOfProtocol reports whether protocol knows the kind of payload.
+func IsKindOfProtocol(payload []byte, protocol types.ProtocolVersion) bool {
+	kind := getKind(payload)
+	return kind != 0 && (kind < firstProtocol4Kind || protocol >= types.Protocol4)
 }
 
 // Encode returns the payload of an action batch. It fails for a value that Decode would refuse.
@@ -75,8 +103,14 @@ func Decode(payload []byte) (Action, error) {
 // the block replays to the same result.
 func DecodeInProtocol(payload []byte, protocol types.ProtocolVersion) (Action, error) {
 	value, err := Decode(payload)
+	if err == nil && !IsKindOfProtocol(payload, protocol) {
+		return nil, fmt.Errorf("action %s needs protocol 4", actionKinds[getKind(payload)].name)
+	}
 	if enact, isEnact := value.(*Enact); err == nil && isEnact && protocol < types.Protocol4 {
 		for _, change := range enact.Proposal.Changes {
+			if _, isBIC := change.(*SetBIC); isBIC {
+				return nil, errors.New("change set_bic needs protocol 4")
+			}
 			if parameter, isParameter := change.(*SetParameter); isParameter && parameter.Name == types.MaxBlockWorkName {
 				return nil, fmt.Errorf("parameter %s needs protocol 4", parameter.Name)
 			}
@@ -87,8 +121,11 @@ func DecodeInProtocol(payload []byte, protocol types.ProtocolVersion) (Action, e
 
 // GetRoles returns the roles of which each signer of payload needs one. It reads only the kind; a
 // payload of no known kind needs the admin role, and then fails as invalid.
-func GetRoles(payload []byte) types.Roles {
-	if len(payload) < 2 || payload[0] != formatVersion || !actionKinds.hasKind(payload[1]) {
+func GetRoles(payload []byte) types.Roles { return GetRolesInProtocol(payload, types.Protocol4) }
+
+// GetRolesInProtocol is GetRoles for a block of protocol, in which a later kind is unknown.
+func GetRolesInProtocol(payload []byte, protocol types.ProtocolVersion) types.Roles {
+	if !IsKindOfProtocol(payload, protocol) {
 		return types.RoleAdmin
 	}
 	return actionKinds[payload[1]].roles

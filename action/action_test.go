@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +31,7 @@ func listProposals() []*Enact {
 		&AddValidator{validator}, &SetPower{"v1", 2}, &RegisterAsset{usd, "beta"}, &SetAuditor{firmKeys[0].PublicKey, true},
 		&ReplaceAdminKeys{"beta", firmKeys[0].PublicKey}, &SetParameter{"block_interval_ms", 500}, &ScheduleStop{9, "v2"},
 		&SetAccountAllowance{"beta", 4},
-	), newEnact(&ResolveOffenses{ResolveBond{"beta", movement}, 2})}
+	), newEnact(&ResolveOffenses{ResolveBond{"beta", movement}, 2}), newEnact(&SetBIC{"beta", "BETAGB2LXXX"})}
 }
 
 func listActions() []Action {
@@ -40,7 +39,8 @@ func listActions() []Action {
 		&SetKeys{firmKeys}, &OpenAccounts{[]NewAccount{{7, usd}}}, &CloseAccount{7}, &Mint{movement}, &Burn{movement},
 		&PostBond{movement}, &WithdrawBond{movement}, &RotateValidator{Validator: validator}, &RetireValidator{"v1"}, &SetApprovalThreshold{5, usd},
 		&PostGroup{Rows: []GroupRow{{1, 2, 3, usd}}, Deadline: 9}, &ApproveGroup{GroupID{1}}, &WithdrawGroup{GroupID{2}},
-		listProposals()[0], listProposals()[1], listProposals()[2], &SetDailyThreshold{5, usd},
+		listProposals()[0], listProposals()[1], listProposals()[2], listProposals()[3], &SetDailyThreshold{5, usd},
+		newTradeSide(), newCycle(), &CancelInstruction{3, "pay-1"}, &GrantMandate{2, 7, 100, 9}, &RevokeMandate{2, 7}, &SetDefaultAccount{7},
 	}
 }
 
@@ -59,8 +59,10 @@ func TestEveryKindRoundTrips(t *testing.T) {
 		}
 		kinds[payload[1]], descriptions[value.String()] = true, true
 	}
-	for _, change := range slices.Concat(listProposals()[0].Proposal.Changes, listProposals()[1].Proposal.Changes, listProposals()[2].Proposal.Changes) {
-		descriptions[change.String()] = true
+	for _, enact := range listProposals() {
+		for _, change := range enact.Proposal.Changes {
+			descriptions[change.String()] = true
+		}
 	}
 	if len(kinds) != len(actionKinds)-1 || len(descriptions) != len(listActions())+len(changeKinds)-1 {
 		t.Errorf("the test has %d of %d action kinds and %d distinct descriptions", len(kinds), len(actionKinds)-1, len(descriptions))

@@ -31,6 +31,7 @@ var changeKinds = kindTable[Change]{
 	12: {name: "resolve_bond", create: newValue[ResolveBond, Change]},
 	13: {name: "set_account_allowance", create: newValue[SetAccountAllowance, Change]},
 	14: {name: "resolve_offenses", create: newValue[ResolveOffenses, Change]},
+	15: {name: "set_bic", create: newValue[SetBIC, Change]},
 }
 
 // AdmitFirm adds a firm without validators, accounts or bond. One of Keys must have the admin role.

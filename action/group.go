@@ -31,13 +31,17 @@ type PostGroup struct {
 }
 
 func (a *PostGroup) visitAction(v *visitor) {
-	visitList(v, "rows", &a.Rows, 1, types.MaxGroupTransfers, func(row *GroupRow, v *visitor) {
+	v.visitRows(&a.Rows, &a.Deadline)
+}
+
+func (v *visitor) visitRows(rows *[]GroupRow, deadline *types.Time) {
+	visitList(v, "rows", rows, 1, types.MaxGroupTransfers, func(row *GroupRow, v *visitor) {
 		v.visitAccount(&row.Debit)
 		v.visitAccount(&row.Credit)
 		visitInteger(v, "amount", &row.Amount, 1, types.MaxAmount)
 		v.visitAsset(&row.Asset)
 	})
-	visitInteger(v, "deadline", &a.Deadline, 1, types.MaxExactInteger)
+	visitInteger(v, "deadline", deadline, 1, types.MaxExactInteger)
 }
 
 func (a *PostGroup) String() string {
@@ -62,9 +66,17 @@ func ReadPostGroup(reader *codec.Reader) (group PostGroup) {
 // GetID returns the id of the group that poster posts with reference. It covers the rows and the
 // deadline, so an approval cannot apply to other content.
 func (a *PostGroup) GetID(poster types.FirmID, reference string) GroupID {
-	data := a.AppendTo(codec.AppendBytes(binary.BigEndian.AppendUint16(nil, uint16(poster)), reference))
-	id := GroupID(crypto.HashTagged("zuvaro/pending-group/v1", data))
-	binary.BigEndian.PutUint16(id[:], uint16(poster))
+	return GetInstructionID(poster, reference, a.Rows, a.Deadline, "")
+}
+
+// GetInstructionID is PostGroup.GetID for any instruction of firm, with any number of rows. tradeID is empty outside a trade.
+func GetInstructionID(firm types.FirmID, reference string, rows []GroupRow, deadline types.Time, tradeID string) GroupID {
+	encoder := &visitor{buffer: codec.AppendBytes(binary.BigEndian.AppendUint16(nil, uint16(firm)), reference)}
+	if encoder.visitRows(&rows, &deadline); tradeID != "" {
+		encoder.buffer = codec.AppendBytes(encoder.buffer, tradeID)
+	}
+	id := GroupID(crypto.HashTagged("zuvaro/pending-group/v1", encoder.buffer))
+	binary.BigEndian.PutUint16(id[:], uint16(firm))
 	return id
 }
 

@@ -104,6 +104,14 @@ func (v *visitor) visitAccount(value *types.AccountID) {
 	visitInteger(v, "account", value, 0, ^types.AccountID(0))
 }
 
+func (v *visitor) visitFirm(value *types.FirmID) {
+	visitField(v, value,
+		func(value *types.FirmID, buffer []byte) []byte {
+			return binary.BigEndian.AppendUint16(buffer, uint16(*value))
+		},
+		func(reader *codec.Reader) types.FirmID { return types.FirmID(reader.ReadUint16()) })
+}
+
 func (v *visitor) visitAsset(value *types.Asset) {
 	visitField(v, value, (*types.Asset).AppendTo, types.ReadAsset)
 	v.recordError(value.Validate())

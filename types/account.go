@@ -13,10 +13,15 @@ type Account struct {
 	Asset    Asset     `json:"asset"`
 	Balance  Amount    `json:"balance,string"`
 	IsClosed bool      `json:"is_closed"`
+	// Reserved is the part of Balance that open instructions hold.
+	Reserved Amount `json:"reserved,string,omitzero"`
 }
 
+// GetAvailable returns the part of the booked balance that a new debit can use.
+func (a *Account) GetAvailable() Amount { return a.Balance - a.Reserved }
+
 // PutLeaf writes the 64 bytes whose SHA-256 is the account's leaf in the accounts tree: salt, id and
-// balance in first; firm, closed flag, asset and zero padding in second.
+// balance in first; firm, closed flag, asset, zero padding and the reserved amount in second.
 func (a *Account) PutLeaf(first, second *Hash, salt *Salt) {
 	*(*Salt)(first[:]) = *salt
 	binary.BigEndian.PutUint64(first[16:], uint64(a.ID))
@@ -28,6 +33,7 @@ func (a *Account) PutLeaf(first, second *Hash, salt *Salt) {
 	}
 	second[3], second[4] = a.Asset.decimals, a.Asset.codeLength
 	*(*[MaxAssetCodeLength]byte)(second[5:]) = a.Asset.code
+	binary.BigEndian.PutUint64(second[24:], uint64(a.Reserved))
 }
 
 // AccountProof links one account to a state root.

@@ -258,6 +258,8 @@ func (b *BatchBody) readTransfers(reader *codec.Reader, maxCount int) (hasOnlyCo
 		hasOnlyCommonRows = false
 		if b.Transfers[index].readFields(reader); !b.Transfers[index].Options.IsZero() && !b.HasCheckedHash() {
 			reader.Fail("row %d has optional fields, which need a batch of version %d", index, batchVersion2)
+		} else if b.Transfers[index].Options.hasTradeID() {
+			reader.Fail("row %d has a trade_id, which needs the action post_instruction", index)
 		}
 	}
 	return hasOnlyCommonRows

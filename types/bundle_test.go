@@ -16,7 +16,9 @@ import (
 func newSampleBundle() (*chaintest.Fixture, *types.Bundle) {
 	fixture := chaintest.NewFixture(chaintest.Options{})
 	row := chaintest.NewTransfer(0, 1, 2, "b")
-	row.Options = chaintest.Must(types.NewRowOptions(newAllOptionalFields()))
+	fields := newAllOptionalFields()
+	fields.TradeID = ""
+	row.Options = chaintest.Must(types.NewRowOptions(fields))
 	body := types.BatchBody{Kind: types.TransferBatch, CheckedHash: fixture.ChainID, Nonce: types.Nonce{7}, Transfers: []types.Transfer{row}}
 	batches := []*types.Batch{fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a")), fixture.SignBody(body, chaintest.GetSigners(0)...)}
 	return fixture, fixture.SignBundle(3, batches, 1, 2)

@@ -8,12 +8,14 @@ type Entry struct {
 	IsDebit bool
 	Amount  Amount
 	Asset   Asset
-	// A mint, a burn and a bond have no counterparty.
+	// A mint, a burn, a bond and a position of a cycle have no counterparty.
 	HasCounterparty bool
 	Counterparty    AccountID
 	// Firm owns Reference.
 	Firm      FirmID
 	Reference string
+	// Options has the payment data of the row.
+	Options RowOptions
 }
 
 // GetChange returns the signed change of the balance.
@@ -36,13 +38,14 @@ func (e *Entry) GetDirection() string {
 // an action have none.
 func (o *Outcome) GetEntries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if o.Status != StatusSettled || o.Kind == ActionOutcome {
+		if o.Status != StatusSettled || o.Kind.HasAction() {
 			return
 		}
 		transfer := &o.Transfer
 		entry := Entry{
 			Account: transfer.Debit, IsDebit: true, Amount: transfer.Amount, Asset: transfer.Asset,
 			HasCounterparty: o.Kind == TransferOutcome, Counterparty: transfer.Credit, Firm: o.Firm, Reference: transfer.Reference,
+			Options: transfer.Options,
 		}
 		if o.Kind != CreditOutcome && !yield(entry) {
 			return

@@ -32,7 +32,7 @@ const (
 	StatusGroupRefused
 	// StatusApprovalRequired: the amount is above the firm's threshold, so it needs a pending group.
 	StatusApprovalRequired
-	// StatusInvalidAction and the later statuses occur only in actions; docs/governance.md has their causes.
+	// StatusInvalidAction to StatusBondLocked refuse actions; docs/statuses.md has their causes.
 	StatusInvalidAction
 	StatusNotFound
 	StatusAlreadyExists
@@ -50,6 +50,18 @@ const (
 	StatusWithdrawn
 	// StatusApplied is in no block; see Outcome.GetReportedStatus.
 	StatusApplied
+	// StatusWaiting: the row is an open instruction that lacks funds or an approval, and has moved nothing. It is interim.
+	StatusWaiting
+	// StatusQueueFull: the firm has too many open legs. The reference stays unused, so another signed copy can still execute.
+	StatusQueueFull
+	// StatusPayeeMismatch: an account does not belong to the firm that OptionalFields.CreditFirm or a trade names.
+	StatusPayeeMismatch
+	// StatusRevoked: an approving key lost its role before the instruction settled.
+	StatusRevoked
+	// StatusNoMandate: the mandate for a debit of a cycle is absent, revoked or expired.
+	StatusNoMandate
+	// StatusSuperseded: the firm affirmed the counterparty's terms, so these did not settle. The trade reference has the trade's end.
+	StatusSuperseded
 )
 
 var statusNames = []string{
@@ -57,6 +69,7 @@ var statusNames = []string{
 	"suspended", "duplicate_reference", "repeated_batch", "unauthorized", "group_refused", "approval_required",
 	"invalid_action", "not_found", "already_exists", "not_permitted", "limit_exceeded", "expired", "no_quorum",
 	"insufficient_bond", "bond_locked", "pending", "approved", "withdrawn", "applied",
+	"waiting", "queue_full", "payee_mismatch", "revoked", "no_mandate", "superseded",
 }
 
 // IsValid reports whether s is a defined status.
@@ -64,7 +77,7 @@ func (s Status) IsValid() bool { return s >= StatusSettled && int(s) < len(statu
 
 // IsInterim reports whether a later outcome with the same firm and reference, its resolution, can
 // supersede an outcome with this status.
-func (s Status) IsInterim() bool { return s == StatusPending }
+func (s Status) IsInterim() bool { return s == StatusPending || s == StatusWaiting }
 
 // IsAccepted reports whether an action with this status took effect.
 func (s Status) IsAccepted() bool {
@@ -73,7 +86,9 @@ func (s Status) IsAccepted() bool {
 
 // UsesReference reports whether an outcome with this status takes its reference for good.
 // The other statuses change nothing and give the transfer no position.
-func (s Status) UsesReference() bool { return s < StatusDuplicateReference || s > StatusGroupRefused }
+func (s Status) UsesReference() bool {
+	return s < StatusDuplicateReference || (s > StatusGroupRefused && s != StatusQueueFull)
+}
 
 // String returns the status's name.
 func (s Status) String() string { return getEnumName(statusNames, s) }
@@ -95,13 +110,21 @@ const (
 	TransferOutcome OutcomeKind = iota + 1
 	// ActionOutcome is an action batch. It has Action instead of Transfer.
 	ActionOutcome
-	// CreditOutcome adds to Transfer.Credit from outside the accounts (a mint or a returned bond). Debit is 0.
+	// CreditOutcome adds to Transfer.Credit from outside the accounts (a mint or a returned bond), or is a credit
+	// position of a cycle. Debit is 0.
 	CreditOutcome
-	// DebitOutcome takes from Transfer.Debit to outside the accounts (a burn or a posted bond). Credit is 0.
+	// DebitOutcome takes from Transfer.Debit to outside the accounts (a burn or a posted bond), or is a debit
+	// position of a cycle. Credit is 0.
 	DebitOutcome
+	// ReferenceOutcome gives the status of a trade under a reference that its legs do not carry. It has Action instead of Transfer,
+	// and moves no money. At the trade's end, its GroupSize legs start GroupIndex outcomes earlier.
+	ReferenceOutcome
 )
 
-var outcomeKindNames = []string{"", "transfer", "action", "credit", "debit"}
+var outcomeKindNames = []string{"", "transfer", "action", "credit", "debit", "reference"}
+
+// HasAction reports whether an outcome of kind k has Action instead of Transfer.
+func (k OutcomeKind) HasAction() bool { return k == ActionOutcome || k == ReferenceOutcome }
 
 // String returns the kind's name.
 func (k OutcomeKind) String() string { return getEnumName(outcomeKindNames, k) }
@@ -162,7 +185,7 @@ func (o *Outcome) GetReference() string {
 
 // GetReportedStatus returns the status to show to a reader who does not know what was submitted. An
 // action's leaf names no account or amount, and in protocol 1 that of a group which is only posted has
-// StatusSettled. So a settled action is reported as StatusApplied, and StatusSettled always moved money.
+// StatusSettled. So a settled action is reported as StatusApplied, and StatusSettled always means that money moved.
 func (o *Outcome) GetReportedStatus() Status {
 	if o.Kind == ActionOutcome && o.Status == StatusSettled {
 		return StatusApplied
@@ -170,7 +193,7 @@ func (o *Outcome) GetReportedStatus() Status {
 	return o.Status
 }
 
-// AppendTo appends the canonical encoding. Action must be set exactly if Kind is ActionOutcome.
+// AppendTo appends the canonical encoding. Action must be set exactly if Kind.HasAction.
 func (o *Outcome) AppendTo(buffer []byte) []byte {
 	buffer = o.appendHeader(append(buffer, o.Salt[:]...))
 	if o.Action != nil {
@@ -213,7 +236,7 @@ func (o *Outcome) Validate() error {
 	switch {
 	case o.Kind < TransferOutcome || int(o.Kind) >= len(outcomeKindNames) || !o.Status.IsValid():
 		return fmt.Errorf("outcome kind %d or status %d is unknown", o.Kind, o.Status)
-	case (o.Kind == ActionOutcome) != (o.Action != nil) || (o.Action != nil && o.Transfer != Transfer{}):
+	case o.Kind.HasAction() != (o.Action != nil) || (o.Action != nil && o.Transfer != Transfer{}):
 		return fmt.Errorf("outcome of kind %s must have either an action or a transfer, as its kind says", o.Kind)
 	case o.GroupSize > MaxLegs || o.GroupIndex >= MaxLegs:
 		return fmt.Errorf("outcome has group size %d and index %d, the limit is %d legs", o.GroupSize, o.GroupIndex, MaxLegs)
@@ -228,7 +251,7 @@ func DecodeOutcome(data []byte) (Outcome, error) {
 	return codec.Decode(data, func(reader *codec.Reader) (outcome Outcome) {
 		reader.ReadInto(outcome.Salt[:])
 		outcome.readHeader(reader)
-		if outcome.Kind == ActionOutcome {
+		if outcome.Kind.HasAction() {
 			outcome.Action = &ActionSummary{Hash: ReadHash(reader), Reference: string(reader.ReadFixed(reader.GetRemainingCount()))}
 		} else {
 			outcome.Transfer = ReadTransfer(reader)

@@ -30,20 +30,20 @@ const (
 // OptionalFields are the conditions and the data that a row of a version 2 batch can add to a transfer. They are no part of the
 // row's content, so they never distinguish a repeat from a refusal. A zero field is absent.
 type OptionalFields struct {
-	// CreditFirm must own the credit account. With TradeID it is the counterparty.
+	// CreditFirm must own the credit account.
 	CreditFirm *FirmID `json:"credit_firm,omitzero"`
 	// Deadline is the block time from which the row does not settle.
 	Deadline Time `json:"deadline,omitzero"`
 	// CanWait keeps an unfunded row open until Deadline.
 	CanWait bool `json:"wait,omitzero"`
-	// Reserves holds the amount of an open row in the debit account.
+	// Reserves holds the amount of an open row in the debit account. It needs CanWait.
 	Reserves bool `json:"reserve,omitzero"`
 	// EndToEndID and MessageHash identify the original payment message to the payee.
 	EndToEndID  string `json:"end_to_end_id,omitzero"`
 	MessageHash Hash   `json:"message_hash,omitzero"`
 	// IsNet has the row's group checked on its net effect.
 	IsNet bool `json:"net,omitzero"`
-	// TradeID has the form of a reference, and matches the row with the counterparty's side.
+	// TradeID occurs only in the outcomes of a trade's legs, never in a row of a batch.
 	TradeID string `json:"trade_id,omitzero"`
 }
 
@@ -81,12 +81,12 @@ func (f *OptionalFields) validate() error {
 		return fmt.Errorf("deadline %d exceeds 2^53-1", f.Deadline)
 	case f.CanWait && f.Deadline == 0:
 		return errors.New("a row with wait needs a deadline")
+	case f.Reserves && !f.CanWait:
+		return errors.New("a row with reserve needs wait")
 	case len(f.EndToEndID) > MaxEndToEndIDLength || !utf8.ValidString(f.EndToEndID) || strings.ContainsFunc(f.EndToEndID, unicode.IsControl):
 		return fmt.Errorf("end_to_end_id %.80q must be at most %d bytes of UTF-8 without control characters", f.EndToEndID, MaxEndToEndIDLength)
 	case f.TradeID != "":
-		if err := ValidateReference(f.TradeID); err != nil {
-			return fmt.Errorf("trade_id: %w", err)
-		}
+		return ValidateTradeID(f.TradeID)
 	}
 	return nil
 }
@@ -108,7 +108,7 @@ func readOptionalFields(reader *codec.Reader) OptionalFields {
 		fields.MessageHash = ReadHash(reader)
 	}
 	if flags&tradeIDFlag != 0 {
-		fields.TradeID = reader.ReadString(MaxReferenceLength)
+		fields.TradeID = reader.ReadString(MaxTradeIDLength)
 	}
 	return fields
 }
@@ -127,6 +127,8 @@ func readRowOptions(reader *codec.Reader) RowOptions {
 
 // IsZero reports whether no field is present.
 func (o RowOptions) IsZero() bool { return o.encoded == "" }
+
+func (o RowOptions) hasTradeID() bool { return !o.IsZero() && o.encoded[0] >= tradeIDFlag }
 
 // GetFields decodes the fields.
 func (o RowOptions) GetFields() OptionalFields {

@@ -38,8 +38,9 @@ func TestOptionalFieldsHaveOneEncoding(t *testing.T) {
 		t.Fatalf("a row without optional fields is %x, expected it to end with its reference", plain)
 	}
 	for name, fields := range map[string][]byte{
-		"missing flags": {}, "no flag": {0}, "unknown flag": {0x88, 2}, "padded flags": {0x88, 0},
-		"zero deadline": {2, 0, 0, 0, 0, 0, 0, 0, 0}, "wait without a deadline": {4}, "empty id": {16, 0}, "control character": {16, 1, '\n'},
+		"missing flags": {}, "no flag": {0}, "unknown flag": {0xc0, 2}, "padded flags": {0xc0, 0},
+		"zero deadline": {2, 0, 0, 0, 0, 0, 0, 0, 0}, "wait without a deadline": {4}, "reserve without wait": {8},
+		"empty id": {16, 0}, "control character": {16, 1, '\n'},
 	} {
 		encoded := append(append(bytes.Clone(plain[:len(plain)-2]), 0x81, 'a'), fields...)
 		if transfer, err := codec.Decode(encoded, types.ReadTransfer); err == nil {

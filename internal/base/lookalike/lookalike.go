@@ -108,6 +108,16 @@ func trimFolded(buffer []byte, start int) []byte {
 	return buffer
 }
 
+// TrimText returns the unhashed folded form of text if folding removes a text marker or part of a number, and otherwise text.
+// Folding does that only to a whole text, so a caller that embeds text in a longer one calls TrimText first.
+func TrimText(text string) string {
+	replaced := appendReplacements(nil, text, false)
+	if trimmed := trimFolded(slices.Clone(replaced), 0); !bytes.Equal(trimmed, replaced) {
+		return string(trimmed)
+	}
+	return text
+}
+
 // hashLongForm replaces buffer from start by its hash if that part exceeds MaxFoldedLength.
 func hashLongForm(buffer []byte, start int) []byte {
 	if len(buffer)-start > MaxFoldedLength {

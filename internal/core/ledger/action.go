@@ -65,7 +65,7 @@ type Preview struct {
 func (e *Execution) PreviewAction(signer types.Signer, reference string, payload []byte) *Preview {
 	preview := &Preview{Directory: e.directory}
 	execution := &actionExecution{Execution: e, signer: signer, reference: reference, status: types.StatusSettled, preview: preview}
-	if roles := action.GetRoles(payload); e.directory.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {
+	if roles := action.GetRolesInProtocol(payload, e.view.Protocol); e.directory.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {
 		preview.Refusal = newRefusal(types.StatusUnauthorized, "key %s needs one of the roles %s", signer.Key, action.FormatRoles(roles))
 	} else {
 		preview.Refusal = execution.executePayload(payload)
@@ -120,6 +120,14 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 		return e.withdrawGroup(decoded.Group)
 	case *action.Enact:
 		return e.enactProposal(decoded)
+	case *action.GrantMandate:
+		return e.grantMandate(decoded)
+	case *action.RevokeMandate:
+		return e.revokeMandate(decoded)
+	case *action.SetDefaultAccount:
+		return e.setDefaultAccount(decoded.Account)
+	case *action.PostInstruction, *action.PostCycle, *action.CancelInstruction:
+		return newRefusal(types.StatusInvalidAction, "the ledger has no rule for an action of type %T", decoded)
 	}
 	panic(fmt.Sprintf("action of type %T has no rule", decoded))
 }
@@ -128,9 +136,10 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 // submit a proposal, whose authority is in its votes.
 func isPermittedInStatus(decoded action.Action, status FirmStatus) bool {
 	switch decoded.(type) {
-	case *action.SetKeys, *action.SetApprovalThreshold, *action.SetDailyThreshold, *action.WithdrawGroup, *action.Enact:
+	case *action.SetKeys, *action.SetApprovalThreshold, *action.SetDailyThreshold, *action.WithdrawGroup, *action.Enact,
+		*action.CancelInstruction, *action.RevokeMandate:
 		return true
-	case *action.OpenAccounts, *action.Mint, *action.PostBond:
+	case *action.OpenAccounts, *action.Mint, *action.PostBond, *action.SetDefaultAccount:
 		return status == FirmActive
 	}
 	return status != FirmSuspended

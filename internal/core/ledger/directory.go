@@ -69,6 +69,12 @@ type Firm struct {
 	Thresholds       []ApprovalThreshold
 	// Groups holds the firm's latest posted groups, oldest first, pending or not.
 	Groups []*PendingGroup
+	// BIC is empty, or the 11 characters that governance has assigned to this firm alone.
+	BIC string
+	// DefaultAccounts holds at most one open account of the firm for each asset.
+	DefaultAccounts []action.NewAccount
+	// Mandates is in ascending order of account, then house.
+	Mandates []Mandate
 }
 
 // defaultAccountAllowance keeps one firm from filling every node's memory. Governance can raise it.
@@ -164,7 +170,7 @@ func (d *Directory) GetKeyRoles(firm types.FirmID, key crypto.Ed25519PublicKey) 
 func (d *Directory) IsAuthorized(batch *types.Batch) bool {
 	roles := types.RoleSubmit
 	if batch.Kind == types.ActionBatch {
-		roles = action.GetRoles(batch.Action)
+		roles = action.GetRolesInProtocol(batch.Action, d.Protocol)
 	}
 	for index := range batch.Signers {
 		if signer := &batch.Signers[index]; d.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {

@@ -94,6 +94,7 @@ func (e *actionExecution) closeAccount(id types.AccountID) *Refusal {
 		return newRefusal(types.StatusNotPermitted, "account %d has a balance", id)
 	}
 	account.isClosed = true
+	e.getFirm().removeDefaultAccount(id)
 	return nil
 }
 

@@ -150,6 +150,8 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 	case *action.ResolveBond, *action.ResolveOffenses:
 		resolution := action.GetBondResolution(change)
 		return d.changeFirm(resolution.Firm, func(firm *Firm) *Refusal { return e.resolveBond(firm, resolution) })
+	case *action.SetBIC:
+		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal { return d.setBIC(firm, change.BIC) })
 	case *action.SetAccountAllowance:
 		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal {
 			firm.AccountAllowance = change.AccountCount

@@ -39,7 +39,7 @@ func appendRowKeys(keys []rowKey, row int, key, extendedKey *windowKey) []rowKey
 
 // listPostedKeys returns the keys of the rows that batch posts.
 func (e *Execution) listPostedKeys(batch *types.Batch) (keys []rowKey) {
-	if e.view.Protocol < types.Protocol3 {
+	if e.view.Protocol < types.Protocol3 || !action.IsKindOfProtocol(batch.Action, e.view.Protocol) {
 		return nil
 	}
 	for row, transfer := range action.ListPostedTransfers(&batch.BatchBody) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -19,9 +21,18 @@ var protocol3Fields = []directoryField{
 	{(*Directory).appendOffenseCounts, (*Directory).readOffenseCounts},
 }
 
+// protocol4Fields also has the state that Protocol4 adds.
+var protocol4Fields = append(slices.Clone(protocol3Fields),
+	directoryField{(*Directory).appendPayees, (*Directory).readPayees},
+	directoryField{(*Directory).appendMandates, (*Directory).readMandates},
+)
+
 func (d *Directory) getAddedFields() []directoryField {
-	if d.Protocol < types.Protocol3 {
+	switch {
+	case d.Protocol < types.Protocol3:
 		return nil
+	case d.Protocol == types.Protocol3:
+		return protocol3Fields
 	}
-	return protocol3Fields
+	return protocol4Fields
 }

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// FindFirmByBIC returns the firm with bic, which is a result of types.ParseBIC. The caller must not modify it.
+func (d *Directory) FindFirmByBIC(bic string) (*Firm, bool) {
+	for index := range d.Firms {
+		if bic != "" && d.Firms[index].BIC == bic {
+			return &d.Firms[index], true
+		}
+	}
+	return nil, false
+}
+
+func (d *Directory) setBIC(firm *Firm, bic string) *Refusal {
+	if owner, isTaken := d.FindFirmByBIC(bic); isTaken && owner != firm {
+		return newRefusal(types.StatusAlreadyExists, "BIC %s belongs to firm %q", bic, owner.Name)
+	}
+	firm.BIC = bic
+	return nil
+}
+
+func (e *actionExecution) setDefaultAccount(id types.AccountID) *Refusal {
+	account, refusal := e.requireAccount(id, true)
+	if refusal != nil {
+		return refusal
+	}
+	firm, asset := e.getFirm(), e.directory.Assets[account.assetIndex].Asset
+	others := slices.DeleteFunc(slices.Clone(firm.DefaultAccounts), func(other action.NewAccount) bool { return other.Asset == asset })
+	firm.DefaultAccounts = append(others, action.NewAccount{ID: id, Asset: asset})
+	return nil
+}
+
+func (f *Firm) removeDefaultAccount(id types.AccountID) {
+	f.DefaultAccounts = slices.DeleteFunc(slices.Clone(f.DefaultAccounts), func(account action.NewAccount) bool { return account.ID == id })
+}
+
+func (d *Directory) appendPayees(buffer []byte) []byte {
+	for index := range d.Firms {
+		firm := &d.Firms[index]
+		buffer = codec.AppendList(codec.AppendBytes(buffer, firm.BIC), firm.DefaultAccounts, func(account *action.NewAccount, buffer []byte) []byte {
+			return account.Asset.AppendTo(binary.BigEndian.AppendUint64(buffer, uint64(account.ID)))
+		})
+	}
+	return buffer
+}
+
+func (d *Directory) readPayees(reader *codec.Reader) {
+	for index := range d.Firms {
+		firm := &d.Firms[index]
+		firm.BIC = reader.ReadString(types.MaxNameLength)
+		firm.DefaultAccounts = codec.ReadList(reader, MaxAssets, func(reader *codec.Reader) action.NewAccount {
+			return action.NewAccount{ID: types.AccountID(reader.ReadUint64()), Asset: types.ReadAsset(reader)}
+		})
+	}
+}
