@@ -25,7 +25,7 @@ func (jsonCodec) Marshal(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	return appendJSONMessage(make([]byte, 0, 512), message.ProtoReflect()), nil
 }
 
 func (jsonCodec) Unmarshal(data []byte, value any) error {
@@ -33,7 +33,10 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if err = cmp.Or(err, checkElementCount(countJSONElements(data))); err != nil || len(data) == 0 {
 		return err
 	}
-	if err := protojson.Unmarshal(data, message); err != nil {
+	if readPlainJSON(data, message.ProtoReflect()) {
+		return nil
+	}
+	if err := protojson.Unmarshal(data, message); err != nil { // It resets message.
 		return fmt.Errorf("%.300s", err.Error()) // It quotes a token of any length.
 	}
 	return nil
