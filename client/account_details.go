@@ -43,17 +43,15 @@ func (c *Client) LookUpAccounts(ctx context.Context, ids []types.AccountID) (map
 // ListAccounts iterates over the accounts of firm in the order of their opening, and fetches them in pages. An error
 // is the last item. GetAccounts returns their balances.
 func (c *Client) ListAccounts(ctx context.Context, firm string) iter.Seq2[AccountDetails, error] {
-	return iteratePages(func(last *AccountDetails) ([]AccountDetails, bool, error) {
-		message := &zuvarov1.ListAccountsRequest{Firm: firm}
-		if last != nil {
-			message.AfterId = new(uint64(last.ID))
-		}
+	return iteratePages(func(afterID **uint64) ([]AccountDetails, bool, error) {
+		message := &zuvarov1.ListAccountsRequest{Firm: firm, AfterId: *afterID}
 		response, err := readAuthorizedState(ctx, c, firm, getListTime(zuvarov1.MaxPageSize), func(ctx context.Context, n *node) (*zuvarov1.ListAccountsResponse, error) {
 			return callAuthorized(ctx, c, n, n.Ledger.ListAccounts, message)
 		})
-		if err != nil {
+		if err != nil || len(response.GetAccounts()) == 0 {
 			return nil, false, err
 		}
+		*afterID = &response.Accounts[len(response.Accounts)-1].Id
 		accounts, err := parseMessages(response.GetAccounts(), parseAccountDetails)
 		return accounts, response.GetHasMore(), err
 	})

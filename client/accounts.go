@@ -23,12 +23,17 @@ const (
 
 // Account is the state of an account after the block of Height.
 type Account struct {
-	ID      types.AccountID
-	Firm    string
-	Asset   types.Asset
-	Balance types.Amount
-	Height  types.Height
+	ID    types.AccountID
+	Firm  string
+	Asset types.Asset
+	// Balance is booked. Open instructions hold Reserved of it, which is 0 for a past height without a proof.
+	Balance  types.Amount
+	Reserved types.Amount
+	Height   types.Height
 }
+
+// GetAvailable returns the part of the balance that a new debit can use.
+func (a *Account) GetAvailable() types.Amount { return a.Balance - a.Reserved }
 
 // accountList is one node's answer about accounts. Unless the node is the own firm's, a proof covers the balances.
 type accountList struct {
@@ -181,7 +186,8 @@ func (c *Client) verifyAccountList(ctx context.Context, n *node, list *accountLi
 			account, owner, isNameProven := &list.accounts[provenCount], types.FirmID(min(firmID, math.MaxUint16)), false
 			account.Firm, isNameProven = c.resolveFirmName(owner, account.Firm)
 			proven.Accounts[offset] = types.Account{
-				ID: account.ID, Firm: owner, Asset: account.Asset, Balance: account.Balance, IsClosed: response.GetAccounts()[provenCount].GetIsClosed(),
+				ID: account.ID, Firm: owner, Asset: account.Asset, Balance: account.Balance, Reserved: account.Reserved,
+				IsClosed: response.GetAccounts()[provenCount].GetIsClosed(),
 			}
 			proven.Salts[offset] = types.Salt(rangeMessage.GetSalts()[offset*len(types.Salt{}):])
 			list.isComplete, provenCount = list.isComplete && isNameProven, provenCount+1
@@ -220,6 +226,6 @@ func newAccount(message *zuvarov1.Account, height uint64, minHeight types.Height
 	}
 	return Account{
 		ID: types.AccountID(message.GetId()), Firm: message.GetFirm(), Asset: asset,
-		Balance: types.Amount(message.GetBalanceMinorUnits()), Height: types.Height(height),
+		Balance: types.Amount(message.GetBalanceMinorUnits()), Reserved: types.Amount(message.GetReservedMinorUnits()), Height: types.Height(height),
 	}, checkReadHeight(height, minHeight)
 }

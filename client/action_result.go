@@ -51,8 +51,6 @@ func (c *Client) findActionResult(ctx context.Context, firm, reference string, v
 func (r *Result) reportGroupAction(value action.Action) {
 	switch value.(type) {
 	case *action.PostGroup, *action.ApproveGroup, *action.WithdrawGroup:
-		if !r.hasGroupStatus {
-			r.reportUnsettledGroup()
-		}
+		r.reportUnsettledGroup()
 	}
 }

@@ -101,6 +101,6 @@ func (c *Client) readBalanceProof(ctx context.Context, n *node, id types.Account
 	// The file is rebuilt from verified parts only.
 	file = c.chain.lightClient.NewAccountFile(confirmation, &file.Proof)
 	firmName, isNameProven := c.resolveFirmName(proven.Firm, response.GetAccount().GetFirm())
-	account := Account{ID: id, Firm: firmName, Asset: proven.Asset, Balance: proven.Balance, Height: file.GetHeight()}
+	account := Account{ID: id, Firm: firmName, Asset: proven.Asset, Balance: proven.Balance, Reserved: proven.Reserved, Height: file.GetHeight()}
 	return &accountList{accounts: []Account{account}, height: account.Height, isComplete: isNameProven, file: file}, file.VerifyAccount()
 }

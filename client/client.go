@@ -76,6 +76,7 @@ type firm struct {
 	ownChecks      ownCheckHistory
 	checks         checkQueue
 	queue          *firmQueue
+	ends           endWatcher
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }
@@ -170,6 +171,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		f.ownNodes = slices.DeleteFunc(slices.Clone(trustedNodes), func(n *node) bool { return !n.isOwnedBy(key.Firm) })
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
 		f.queue = newFirmQueue(&f.checks, &c.pool.uploadDeadline, len(keys))
+		f.ends = endWatcher{client: c, firm: f, watches: map[string][]*endWatch{}}
 		f.checks.uploads, f.queue.index = &f.queue.uploads, len(c.firms)
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 			return c.lookUpReferences(ctx, f, transfers, minHeight)

@@ -336,7 +336,10 @@ func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 	var finishedRowCount, work int64
 	for _, e := range result.batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
-		if work, e.work = work+e.work, 0; hasUnusedReference(leaves) {
+		if work, e.work = work+e.work, 0; leaves[0].Status == types.StatusQueueFull {
+			// The batch has executed without an effect. It counts as replaced, in case the leaves are those of another one.
+			e.isQueueFull, e.isReplaceable, e.replacedRows, rechecks = true, true, append(e.replacedRows, e.signedRows), append(rechecks, e)
+		} else if hasUnusedReference(leaves) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
 			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(d.genesis.Parameters.ReferenceWindow))

@@ -1,11 +1,11 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -16,8 +16,8 @@ type row struct {
 	firm *firm
 	// transfer has only a Reference in an action.
 	transfer types.Transfer
-	// postedTransfers are the rows of the group that an action posts.
-	postedTransfers []types.Transfer
+	// post is set for an action that posts an instruction.
+	post *post
 	// firstUse is where the latest check found the reference; its Height is 0 if it found none.
 	firstUse types.Position
 	// earlierUseErr is set if the reference was used on an earlier chain. The row is checked all the same, because it may have paid on this one.
@@ -59,6 +59,8 @@ type entry struct {
 	refusal error
 	// isDuplicate holds from a receipt that used no reference until the index has covered its block.
 	isDuplicate bool
+	// isQueueFull holds from a receipt with types.StatusQueueFull until the next reference check.
+	isQueueFull bool
 	// delayCause, if set, says why the entry waits for a later reference check.
 	delayCause error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
@@ -97,8 +99,8 @@ func (c *Client) newRow(transfer *Transfer) (row, error) {
 	if firm == nil {
 		return row{}, fmt.Errorf("the client has no key for firm %q", transfer.Firm)
 	}
-	if !transfer.Transfer.Options.IsZero() { // A node would refuse its whole batch.
-		return row{}, fmt.Errorf("the row with reference %q has Options, which the ledger does not execute", transfer.Transfer.Reference)
+	if options := transfer.Transfer.Options; !options.IsZero() && options.GetFields().TradeID != "" { // A node would refuse its whole batch.
+		return row{}, fmt.Errorf("the row with reference %q has a TradeID; post a trade with action.PostInstruction", transfer.Transfer.Reference)
 	}
 	return row{firm: firm, transfer: transfer.Transfer, isReferenceOriginal: transfer.IsReferenceOriginal}, transfer.Transfer.Validate()
 }
@@ -151,6 +153,18 @@ func checkDistinctReferences(body *types.BatchBody) error {
 	return nil
 }
 
+func (c *Client) newActionEntry(reference string, payload []byte, signers []types.Signer, keys ...*crypto.Ed25519PrivateKey) (*entry, error) {
+	body, err := types.DecodeBatchBody((&types.BatchBody{Kind: types.ActionBatch, Signers: signers, ActionReference: reference, Action: payload}).Encode())
+	if err != nil {
+		return nil, err
+	}
+	e := c.newJointEntry(&jointBatch{body: *body, keys: keys})
+	if e.rows[0].firm == nil {
+		return nil, errors.New("the client has no key with which to check the reference of the action's first signer")
+	}
+	return e, nil
+}
+
 // newJointEntry returns the entry of a valid group or action. It checks the references of the firms
 // whose keys the client holds.
 func (c *Client) newJointEntry(joint *jointBatch) *entry {
@@ -159,7 +173,7 @@ func (c *Client) newJointEntry(joint *jointBatch) *entry {
 		transfers = []types.Transfer{{Reference: joint.body.ActionReference}}
 	}
 	for index, transfer := range transfers {
-		e.rows = append(e.rows, row{firm: c.findFirm(joint.body.GetRowFirm(index)), transfer: transfer, postedTransfers: action.ListPostedTransfers(&joint.body)})
+		e.rows = append(e.rows, row{firm: c.findFirm(joint.body.GetRowFirm(index)), transfer: transfer, post: findPost(&joint.body)})
 	}
 	return e
 }
@@ -258,8 +272,8 @@ func countRows(entries []*entry) (rowCount int) {
 	return rowCount
 }
 
-// countReferences includes those of a group that the entry posts.
-func (e *entry) countReferences() int { return len(e.rows) + len(e.rows[0].postedTransfers) }
+// countReferences includes those of an instruction that the entry posts.
+func (e *entry) countReferences() int { return len(e.rows) + len(e.rows[0].getFurtherTransfers()) }
 
 // finishEntry reports the results and frees the entry's capacity.
 func (c *Client) finishEntry(e *entry, results []Result) {

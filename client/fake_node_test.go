@@ -65,8 +65,8 @@ type nodeFaults struct {
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
 	// With forwardsRefused, the batch commits first.
 	forgedStatus types.Status
-	// onGetTransfer, if set, precedes each GetTransfer.
-	onGetTransfer func(context.Context)
+	// onFindEnds, if set, precedes each FindEnds.
+	onFindEnds func(context.Context)
 	// onEpochPage, if set, precedes each page of epoch proofs.
 	onEpochPage func(context.Context)
 	// evidence, if set, is what the node lists, exports, and finds in a submission.
@@ -405,9 +405,6 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 }
 
 func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest]) (*connect.Response[zuvarov1.GetTransferResponse], error) {
-	if onGetTransfer := n.faults.Load().onGetTransfer; onGetTransfer != nil {
-		onGetTransfer(ctx)
-	}
 	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
 	var uses []types.Position
 	key := referenceKey{firm, request.Msg.GetReference()}
@@ -419,6 +416,23 @@ func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuv
 		return nil, err
 	}
 	return connect.NewResponse(&zuvarov1.GetTransferResponse{Block: receipts.Msg.GetBlocks()[0], Proof: receipts.Msg.GetProofs()[0]}), nil
+}
+
+func (n *fakeNode) FindEnds(ctx context.Context, request *connect.Request[zuvarov1.FindEndsRequest]) (*connect.Response[zuvarov1.FindEndsResponse], error) {
+	if onFindEnds := n.faults.Load().onFindEnds; onFindEnds != nil {
+		onFindEnds(ctx)
+	}
+	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
+	response := new(zuvarov1.FindEndsResponse)
+	n.update(func() {
+		response.Height = uint64(n.chain.GetHeight())
+		for index, reference := range request.Msg.GetReferences() {
+			for _, position := range n.resolutions[referenceKey{firm, reference}] {
+				response.Ends = append(response.Ends, &zuvarov1.End{ReferenceIndex: uint32(index), Position: newPosition(position)})
+			}
+		}
+	})
+	return connect.NewResponse(response), nil
 }
 
 func (n *fakeNode) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {

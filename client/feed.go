@@ -25,6 +25,8 @@ type FeedRequest struct {
 	PageSize uint32
 	// Follow waits briefly for the next block at the end of the chain.
 	Follow bool
+	// IncludesUnbooked adds the entries of waiting rows, and of instructions that have ended without settlement. Read Entry.Status.
+	IncludesUnbooked bool
 }
 
 // FeedEntry is an entry with the verified receipt of its outcome.
@@ -45,6 +47,14 @@ type FeedPage struct {
 // ReadFeed returns the next debits and credits of a firm's accounts. Every entry is verified against its
 // receipt; that none is missing, and that the accounts are the firm's, rests on the own firm or a quorum of others.
 func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, error) {
+	if request.IncludesUnbooked {
+		return c.readSelectedFeed(ctx, request, zuvarov1.FeedSelection_FEED_SELECTION_ALL)
+	}
+	return c.readSelectedFeed(ctx, request, zuvarov1.FeedSelection_FEED_SELECTION_UNSPECIFIED)
+}
+
+// readSelectedFeed gives each end of FEED_SELECTION_ENDS an entry with only a position and a receipt.
+func (c *Client) readSelectedFeed(ctx context.Context, request FeedRequest, selection zuvarov1.FeedSelection) (*FeedPage, error) {
 	if err := c.checkReadKeys(); err != nil {
 		return nil, err
 	}
@@ -60,7 +70,7 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 		c.feedPages.readPage(ctx, &c.pool.downloads, func(ctx context.Context, pageSize uint32) (entryCount int) {
 			page, err = c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
 				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow,
-				IncludeProofs: true, IsCompact: true,
+				IncludeProofs: true, IsCompact: true, Selection: selection,
 			})
 			if err != nil {
 				return 0
@@ -142,7 +152,7 @@ func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.Re
 	blocks, cursor := response.GetFeedBlocks(), parsePosition(message.GetCursor())
 	var blockEntries [][]FeedEntry
 	for entries, err := range prefetch.ReadInOrder(ctx, len(blocks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) ([]FeedEntry, error) {
-		return c.verifyFeedBlock(ctx, n, blocks[index], response.GetFirmNames())
+		return c.verifyFeedBlock(ctx, n, blocks[index], response.GetFirmNames(), message.GetSelection())
 	}) {
 		if err != nil {
 			return nil, err
@@ -220,7 +230,8 @@ func compactEntries(response *zuvarov1.ReadFeedResponse) error {
 }
 
 // verifyFeedBlock returns the entries of message in order, of which there is at least one.
-func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1.FeedBlock, firmNames []string) ([]FeedEntry, error) {
+func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1.FeedBlock, firmNames []string, selection zuvarov1.FeedSelection,
+) ([]FeedEntry, error) {
 	verified, err := c.verifyJointOutcomes(ctx, n, message)
 	if err != nil {
 		return nil, err
@@ -239,13 +250,23 @@ func (c *Client) verifyFeedBlock(ctx context.Context, n *node, message *zuvarov1
 		if firm := int(outcomes[offset].Firm); firm < len(firmNames) {
 			claimedName = firmNames[firm]
 		}
-		for proven := range outcomes[offset].GetEntries() {
+		if selection == zuvarov1.FeedSelection_FEED_SELECTION_ENDS {
+			entries = append(entries, FeedEntry{Entry{Position: position}, &receipts[offset]})
+			continue
+		}
+		booked, fields := &outcomes[offset], outcomes[offset].Transfer.Options.GetFields()
+		if selection == zuvarov1.FeedSelection_FEED_SELECTION_ALL && booked.Status != types.StatusSettled {
+			booked = new(outcomes[offset])
+			booked.Status = types.StatusSettled
+		}
+		for proven := range booked.GetEntries() {
 			side := zuvarov1.GetFeedSide(proven.IsDebit)
 			if sides[offset]&side == 0 {
 				continue // That side of the transfer belongs to another firm.
 			}
 			entry := Entry{
 				Position: position, Time: blockTime, Account: proven.Account, IsDebit: proven.IsDebit, Amount: proven.Amount, Asset: proven.Asset, Reference: proven.Reference,
+				Status: receipts[offset].Status, EndToEndID: fields.EndToEndID, MessageHash: fields.MessageHash, TradeID: fields.TradeID,
 			}
 			entry.Firm, _ = c.resolveFirmName(proven.Firm, claimedName)
 			if proven.HasCounterparty {

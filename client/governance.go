@@ -13,13 +13,49 @@ import (
 // ExecuteAction signs value with the client's key of firm, and waits for its result. Like a transfer,
 // it executes once for each reference; a repeat returns the first result.
 func (c *Client) ExecuteAction(ctx context.Context, firm, reference string, value action.Action) (Result, error) {
-	_, payload, err := c.encodeAction(firm, value)
+	results, err := c.ExecuteActions(ctx, firm, []ActionRequest{{Reference: reference, Action: value}})
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := c.SubmitAction(ctx, Action{Reference: reference, Payload: payload, Signers: []FirmKey{c.firms[firm].FirmKey}})
-	result.reportGroupAction(value)
-	return result, err
+	return results[0], nil
+}
+
+// ActionRequest is an action with the reference under which it executes once.
+type ActionRequest struct {
+	Reference string
+	Action    action.Action
+}
+
+// ExecuteActions is ExecuteAction for many independent actions, such as the trades of a file. They execute in any order, and
+// none does if one is invalid. If ctx ends first, they may still execute.
+func (c *Client) ExecuteActions(ctx context.Context, firm string, requests []ActionRequest) ([]Result, error) {
+	entries := make([]*entry, len(requests))
+	for index, request := range requests {
+		signer, payload, err := c.encodeAction(firm, request.Action)
+		if err == nil {
+			entries[index], err = c.newActionEntry(request.Reference, payload, []types.Signer{signer}, c.firms[firm].PrivateKey)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("action with reference %.80q: %w", request.Reference, err)
+		}
+	}
+	results, finished := make([]Result, len(requests)), make(chan struct{}, len(requests))
+	for index, e := range entries {
+		if err := c.enqueueEntry(ctx, e, func(own []Result) { results[index] = own[0]; finished <- struct{}{} }); err != nil {
+			return nil, err
+		}
+	}
+	for range entries {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	for index := range results {
+		results[index].reportGroupAction(requests[index].Action)
+	}
+	return results, nil
 }
 
 func (c *Client) encodeAction(firm string, value action.Action) (types.Signer, []byte, error) {

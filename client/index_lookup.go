@@ -168,8 +168,8 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 // isFirstUse reports whether outcome, which uses the reference of transfer, decides its result. An action shares its reference
 // with the outcomes that follow from it, and the rows of a posted group share theirs. So a row of a group decides only if it paid transfer.
 func isFirstUse(outcome *types.Outcome, transfer *types.Transfer) bool {
-	return outcome.Kind == types.ActionOutcome ||
-		(outcome.Kind == types.TransferOutcome && (outcome.GroupSize == 0 || (outcome.Status == types.StatusSettled && outcome.Transfer == *transfer)))
+	return outcome.Kind == types.ActionOutcome || (outcome.Kind == types.ReferenceOutcome && outcome.Status.IsInterim()) ||
+		(outcome.Kind == types.TransferOutcome && (outcome.GroupSize == 0 || (outcome.Status == types.StatusSettled && hasSameContent(outcome.Transfer, *transfer))))
 }
 
 // getLookupBytes returns about the size of a CheckReferencesRequest.

@@ -71,7 +71,7 @@ func (j *job) planChecks(entries []*entry) (checks []*firmCheck, unchecked []*en
 				check = &firmCheck{firm: row.firm}
 				openChecks[row.firm], checks = check, append(checks, check)
 			}
-			check.referenceCount += 1 + len(row.postedTransfers)
+			check.referenceCount += 1 + len(row.getFurtherTransfers())
 			check.rows, check.minHeight = append(check.rows, row), max(check.minHeight, min(max(e.requiredHeight, e.currentHeight), verifiedHeight))
 			if len(check.entries) == 0 || check.entries[len(check.entries)-1] != e {
 				check.entries = append(check.entries, e)
@@ -118,7 +118,7 @@ func (f *firmCheck) takeCheckedEntries() (checked []*entry) {
 // routeEntries decides what follows from each entry's reference check. It refuses an entry only once the index
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
-	var used, undecided, unconfirmed, postponed []*entry
+	var used, undecided, unconfirmed, postponed, unqueued []*entry
 	unused, coveredHeight := entries[:0], noHeightLimit
 	for _, e := range entries {
 		switch {
@@ -136,6 +136,8 @@ func (j *job) routeEntries(entries []*entry) {
 			used = append(used, e)
 		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
 			j.failEntries(StatusUnknown, errNoIndexAccess, e)
+		case e.isQueueFull:
+			e.isQueueFull, e.delayCause, unqueued = false, ErrQueueFull, append(unqueued, e)
 		case e.isDuplicate:
 			postponed = append(postponed, e)
 		case e.coveredHeight < e.requiredHeight && (!e.isReplaceable || e.refusal != nil):
@@ -161,6 +163,8 @@ func (j *job) routeEntries(entries []*entry) {
 		j.steps.Go(func() { j.checkAtCurrentHeight(unconfirmed) })
 	}
 	j.postponeEntries(postponed)
+	// Each try takes space in a block, so the delay grows with the wait.
+	j.checkLater(unqueued, max(time.Since(j.startTime)/2, j.genesis.Parameters.GetBlockInterval()))
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
 		j.signAndDeliver(unused, coveredHeight, isChecked)

@@ -25,3 +25,11 @@ func convertAccountIDs(ids []types.AccountID) []uint64 {
 	}
 	return numbers
 }
+
+// parseOptionalHash returns the zero hash for an empty text.
+func parseOptionalHash(text string) (hash types.Hash, err error) {
+	if text != "" {
+		err = hash.UnmarshalText([]byte(text))
+	}
+	return hash, err
+}

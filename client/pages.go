@@ -10,12 +10,13 @@ func getListTime(elementCount int) time.Duration {
 	return time.Duration(elementCount) * accountReadTime
 }
 
-// iteratePages yields the elements of successive results of readPage, which gets the last element so far, or nil. An error is the last item.
-func iteratePages[T any](readPage func(last *T) (page []T, hasMore bool, err error)) iter.Seq2[T, error] {
+// iteratePages yields the elements of successive results of readPage, which advances its cursor. An error is the last item.
+func iteratePages[T, C any](readPage func(cursor *C) (page []T, hasMore bool, err error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		for last := (*T)(nil); ; {
-			page, hasMore, err := readPage(last)
-			if err != nil {
+		for cursor, hasMore := new(C), true; hasMore; {
+			var page []T
+			var err error
+			if page, hasMore, err = readPage(cursor); err != nil {
 				yield(*new(T), err)
 				return
 			}
@@ -24,10 +25,6 @@ func iteratePages[T any](readPage func(last *T) (page []T, hasMore bool, err err
 					return
 				}
 			}
-			if !hasMore || len(page) == 0 {
-				return
-			}
-			last = &page[len(page)-1]
 		}
 	}
 }

@@ -88,7 +88,7 @@ func TestRerunFinishesIfItsGroupLookupsTakeLongerThanTheTimeout(t *testing.T) {
 	const timeout, groupCount = 5 * time.Second, 10
 	f, rows := newFixture(t, longWindow), newRows(0, "trade-", groupCount)
 	f.appendSettledGroups(rows)
-	f.setFaults(nodeFaults{onGetTransfer: func(context.Context) { time.Sleep(timeout / (groupCount - 1)) }})
+	f.setFaults(nodeFaults{onFindEnds: func(context.Context) { time.Sleep(timeout / (groupCount - 1)) }})
 	c := f.openClient(f.newConfig(0), client.Options{Timeout: timeout, Linger: time.Hour})
 	f.requireStatus(client.StatusSettled, f.settleEach(c, rows)...)
 }
@@ -99,7 +99,7 @@ func TestRepeatedTransferDoesNotWaitForAGroupLookup(t *testing.T) {
 	f.appendSettledGroups(rows[:1])
 	f.appendPaidRows(rows[1:])
 	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Hour})
-	f.setFaults(nodeFaults{onGetTransfer: func(ctx context.Context) {
+	f.setFaults(nodeFaults{onFindEnds: func(ctx context.Context) {
 		for ctx.Err() == nil && c.GetPendingRowCount() > 1 {
 			time.Sleep(time.Millisecond)
 		}
@@ -112,7 +112,7 @@ func TestUnansweredGroupLookupsShareOneTimeout(t *testing.T) {
 	f, rows := newFixture(t, longWindow), newRows(0, "trade-", 20)
 	f.appendSettledGroups(rows)
 	var lookupCount atomic.Int64
-	f.setFaults(nodeFaults{onGetTransfer: func(context.Context) {
+	f.setFaults(nodeFaults{onFindEnds: func(context.Context) {
 		lookupCount.Add(1)
 		<-t.Context().Done()
 	}})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -15,7 +16,7 @@ import (
 const historyReadTime = time.Second
 
 // GetTransfer returns the verified result of the transfer or action with which the firm with firmName
-// used reference, or ErrNotFound. For a posted group that has ended, it is that of the first row.
+// used reference, or ErrNotFound. For an instruction that has ended, it is that of the end. Another party than that firm gets its first own leg.
 // A use on an earlier chain alone has no receipt here, and gives ErrReferenceUsed with its status.
 func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (Result, error) {
 	firmID, isKnown := c.findFirmID(firmName)
@@ -41,7 +42,7 @@ func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (R
 // isOnlyAnswer reports whether a lookup of the reference of outcome can have no other true result. An action shares
 // its reference with the outcomes that follow from it, such as the rows of a posted group.
 func isOnlyAnswer(outcome *types.Outcome) bool {
-	return outcome.Kind == types.TransferOutcome && outcome.GroupIndex == 0 && (outcome.GroupSize == 0 || outcome.Status == types.StatusSettled)
+	return outcome.Kind == types.TransferOutcome && !outcome.Status.IsInterim() && outcome.GroupIndex == 0 && (outcome.GroupSize == 0 || outcome.Status == types.StatusSettled)
 }
 
 // reportUnsettledGroup replaces the status of an action of protocol 1, in which a group that is only posted has "settled".
@@ -92,6 +93,36 @@ func (c *Client) readTransfer(ctx context.Context, message *zuvarov1.GetTransfer
 		isProven: isProven,
 		confirms: func(witness, candidate Result) bool {
 			return witness.Height == candidate.Height && witness.Index == candidate.Index
+		},
+	}.fetchAnswer(ctx, c)
+}
+
+// GetLegs returns the verified results of those rows of a group or an instruction that the client may read, in order.
+// The firm with firmName has used reference for it; a party that signed nothing gets its own legs. An open post has none yet.
+func (c *Client) GetLegs(ctx context.Context, firmName, reference string) ([]Result, error) {
+	if err := c.checkReadKeys(); err != nil {
+		return nil, err
+	}
+	message := &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference, IncludeLegs: true}
+	return quorumRead[[]Result]{
+		ownFirm: c.selectOwnFirm(firmName), workTime: historyReadTime,
+		send: func(ctx context.Context, n *node) ([]Result, error) {
+			response, err := callAuthorized(ctx, c, n, n.Ledger.GetTransfer, message)
+			if err != nil || response.GetLegProofs() == nil {
+				return nil, err
+			}
+			outcomes, err := c.verifyJointOutcomes(ctx, n, response.GetLegProofs())
+			if err != nil {
+				return nil, err
+			}
+			legs := make([]Result, len(outcomes.Outcomes))
+			for offset := range legs {
+				legs[offset] = c.newResult(outcomes, offset)
+			}
+			return legs, nil
+		},
+		confirms: func(witness, candidate []Result) bool {
+			return slices.EqualFunc(witness, candidate, func(a, b Result) bool { return a.getPosition() == b.getPosition() })
 		},
 	}.fetchAnswer(ctx, c)
 }

@@ -17,8 +17,8 @@ func (r *row) checkEarlierChains() error {
 		return nil
 	}
 	err := r.firm.earlierReferences.CheckUnused(r.transfer.GetReferenceQuery())
-	for index := 0; err == nil && index < len(r.postedTransfers); index++ {
-		err = r.firm.earlierReferences.CheckUnused(r.postedTransfers[index].GetReferenceQuery())
+	for _, transfer := range r.getFurtherTransfers() {
+		err = cmp.Or(err, r.firm.earlierReferences.CheckUnused(transfer.GetReferenceQuery()))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrReferenceUsed, err)
@@ -59,6 +59,11 @@ func (e *entry) checkReferenceDamage() error {
 }
 
 func (r *row) checkReferenceDamage() error {
+	if r.post != nil && r.post.tradeID != "" {
+		if err := lookalike.CheckDamage(r.post.tradeID); err != nil {
+			return fmt.Errorf("trade id %q %w", r.post.tradeID, err)
+		}
+	}
 	// An exponent keeps its apostrophe in every interface, so that a node can refuse it without a lookup.
 	if r.isReferenceOriginal && !lookalike.HasExponent(r.transfer.Reference) {
 		return nil
@@ -83,7 +88,7 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 	}
 	transfers := make([]types.Transfer, 0, len(rows))
 	for _, row := range rows {
-		transfers = append(append(transfers, row.transfer), row.postedTransfers...)
+		transfers = append(append(transfers, row.transfer), row.getFurtherTransfers()...)
 	}
 	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, transfers, minHeight)
 	if err != nil {

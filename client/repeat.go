@@ -28,50 +28,33 @@ func (j *job) resolveUsedReferences(entries []*entry) {
 			}
 		}
 	}
-	firstResults := j.fetchFirstResults(rowsByFirm)
-	// The receipts may have outlasted j.ctx. The timeout starts again here, and after each entry whose group lookup succeeds.
-	ctx, cancel := context.WithCancelCause(j.lifetime)
-	defer cancel(nil)
-	timeout := time.AfterFunc(j.options.Timeout, func() { cancel(ErrTimeout) })
-	defer timeout.Stop()
-	var final, interim []*entry
+	deadline, _ := j.ctx.Deadline()
+	firstResults := j.fetchFirstResults(deadline.Add(-j.options.Timeout), rowsByFirm)
+	entries = slices.DeleteFunc(entries, func(e *entry) bool {
+		if e.mayHaveEnd(firstResults) {
+			return false
+		}
+		j.finishEntry(e, e.compareWithFirstResults(firstResults, nil))
+		return true
+	})
+	ends := j.fetchRowEnds(entries, firstResults)
 	for _, e := range entries {
-		if e.needsGroupLookup(firstResults) {
-			interim = append(interim, e)
-		} else {
-			final = append(final, e)
-		}
-	}
-	j.finishUsedEntries(firstResults, final...)
-	for _, e := range interim {
-		if j.resolveInterimResults(ctx, e, firstResults) {
-			timeout.Reset(j.options.Timeout)
-		}
-		j.finishUsedEntries(firstResults, e)
+		j.finishEntry(e, e.compareWithFirstResults(firstResults, ends))
 	}
 }
 
-func (j *job) finishUsedEntries(firstResults map[*row]Result, entries ...*entry) {
-	for _, e := range entries {
-		j.finishEntry(e, e.compareWithFirstResults(firstResults))
-	}
-}
-
-// fetchFirstResults returns the result at each row's firstUse, or StatusUnknown if no node proved it.
-func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
+// fetchFirstResults returns the result at each row's firstUse, or StatusUnknown if no node proved it. The timeout starts at startTime.
+func (c *Client) fetchFirstResults(startTime time.Time, rowsByFirm map[*firm][]*row) map[*row]Result {
 	type chunk struct {
 		rows    []*row
 		results []Result
 	}
 	chunks, chunkCount := make(chan chunk), 0
-	deadline, _ := j.ctx.Deadline()
 	for f, firmRows := range rowsByFirm {
 		slices.SortFunc(firmRows, func(a, b *row) int { return a.firstUse.Compare(b.firstUse) })
 		for rows := range splitReceiptRequests(firmRows, func(r *row) types.Height { return r.firstUse.Height }) {
 			chunkCount++
-			go func() {
-				chunks <- chunk{rows: rows, results: j.fetchReceipts(deadline.Add(-j.options.Timeout), f, rows)}
-			}()
+			go func() { chunks <- chunk{rows: rows, results: c.fetchReceipts(startTime, f, rows)} }()
 		}
 	}
 	firstResults := map[*row]Result{}
@@ -90,6 +73,7 @@ func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 	workTime := receiptQueueTime + time.Duration(len(rows))*receiptRowTime
 	for index, row := range rows {
 		message.Positions, claims[index] = append(message.Positions, convertPosition(row.firstUse)), *row
+		message.IncludePayloads = message.IncludePayloads || row.post.hasOptionalFields()
 		if index > 0 && row.firstUse.Height != rows[index-1].firstUse.Height {
 			workTime += receiptBlockTime
 		}
@@ -125,11 +109,13 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 	results, err := c.verifyReceiptProofs(ctx, n, response, rows)
 	for index, result := range results {
 		row := &rows[index]
-		if position := (types.Position{Height: result.Height, Index: result.Index}); position != row.firstUse {
+		if position := result.getPosition(); position != row.firstUse {
 			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, position, row.firstUse)
 		}
 		if outcome := result.GetOutcome(); outcome.Firm != firmID || !row.isUsedBy(outcome, result.getContext()) {
 			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("an index names %v for reference %q, but that outcome does not use it", row.firstUse, row.transfer.Reference)}
+		} else if results[index].hasSameContent, err = row.post.compareWithPayload(&result, response); err != nil {
+			return nil, err
 		}
 	}
 	return results, err
@@ -166,11 +152,12 @@ func (c *Client) verifyReceiptProofs(ctx context.Context, n *node, response *zuv
 // compareWithFirstResults returns the first results if the whole entry repeats them. If any used
 // reference has other content, the entry can never execute, and every row is refused. The grouping is no content
 // for a row that is sent alone, or for a group that is paid in full. Without the receipt of every use, all rows are unknown.
-func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
+// A first result that has an element in ends is compared, and reported as that end.
+func (e *entry) compareWithFirstResults(firstResults, ends map[*row]Result) []Result {
 	results := e.newResults()
 	var conflict, failure error
 	var groupStart types.Position
-	ignoresGroup := e.joint == nil || e.isPaidRowByRow(firstResults)
+	ignoresGroup := e.joint == nil || e.isPaidRowByRow(firstResults, ends)
 	for index := range e.rows {
 		row := &e.rows[index]
 		first, isUsed := firstResults[row]
@@ -184,7 +171,7 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			if expected.Action == nil {
 				expected.Transfer = paid
 			}
-			field := expected.FindDifferingField(first.GetOutcome())
+			field := row.findDifferingField(&expected, &first)
 			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}
 			if field == "" && groupStart.Height != 0 && start != groupStart {
 				field = "group"
@@ -192,7 +179,8 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			if field == "group" && ignoresGroup {
 				field = ""
 			}
-			if first.IsRepeat, groupStart = e.isRepeat(index, &first) || e.lacksOwnSignature(), start; field != "" {
+			first.IsRepeat, groupStart = e.isRepeat(index, &first) || e.lacksOwnSignature(), start
+			if first = first.replaceByEnd(ends[row]); field != "" {
 				conflict = &ConflictError{Reference: paid.Reference, Field: field, First: first}
 				first = Result{Status: StatusRefused, Err: conflict}
 			}
@@ -236,9 +224,10 @@ func (r *row) getPaidTransfer(first *types.Outcome) types.Transfer {
 }
 
 // isPaidRowByRow reports whether the transfer of every row has settled, alone or in any group.
-func (e *entry) isPaidRowByRow(firstResults map[*row]Result) bool {
+func (e *entry) isPaidRowByRow(firstResults, ends map[*row]Result) bool {
 	for index := range e.rows {
-		if first := firstResults[&e.rows[index]]; first.Status != StatusSettled || first.GetOutcome().Transfer != e.rows[index].getPaidTransfer(first.GetOutcome()) {
+		r := &e.rows[index]
+		if latest := firstResults[r].replaceByEnd(ends[r]); latest.Status != StatusSettled || !hasSameContent(latest.GetOutcome().Transfer, r.getPaidTransfer(latest.GetOutcome())) {
 			return false
 		}
 	}

@@ -14,7 +14,7 @@ func TestRepeatOfAnUnmarkedSpellingLeavesTheSignedRowUnchanged(t *testing.T) {
 	paid := signed
 	paid.Transfer.Reference = "15-Mar"
 	first := Result{Status: StatusSettled, Height: 1, outcomes: &verify.OutcomeRange{Outcomes: []types.Outcome{paid}}}
-	if result := e.compareWithFirstResults(map[*row]Result{&e.rows[0]: first})[0]; result.Status != StatusSettled || !result.IsRepeat {
+	if result := e.compareWithFirstResults(map[*row]Result{&e.rows[0]: first}, nil)[0]; result.Status != StatusSettled || !result.IsRepeat {
 		t.Errorf("the result is %+v, expected a settled repeat", result)
 	}
 	if actual := e.getExpectedOutcome(0); actual != signed {

@@ -12,6 +12,9 @@ import (
 const (
 	// StatusSettled means that the transfer moved its amount.
 	StatusSettled = "settled"
+	// StatusWaiting and StatusPending have a receipt, and have moved nothing. See Result.IsOpen.
+	StatusWaiting = "waiting"
+	StatusPending = "pending"
 	// StatusRefused means that this submission did not execute and never will.
 	StatusRefused = "refused"
 	// StatusUnknown means that no answer arrived. Submitting the same row again is safe, and finds its outcome.
@@ -31,13 +34,15 @@ var (
 	ErrUnauthorized = errors.New("signing key is not authorized")
 	// ErrExpired means that the window of a batch ended before a block included it.
 	ErrExpired = errors.New("batch expired")
+	// ErrQueueFull is the cause of StatusUnknown if the firm's queue had no space until the timeout. The reference was unused then.
+	ErrQueueFull = errors.New("the firm's queue of waiting rows is full")
 	// ErrNotFound means that the item does not exist.
 	ErrNotFound = errors.New("not found")
 	// ErrNoReceipt means that a result has no position, and so no receipt.
 	ErrNoReceipt = errors.New("result has no receipt")
 )
 
-// Result is the final answer for one row or action.
+// Result is the answer for one row or action. It is final unless IsOpen is true.
 type Result struct {
 	// Status is StatusRefused, StatusUnknown, or the name of a types.Status that a verified receipt proves.
 	Status string
@@ -47,8 +52,8 @@ type Result struct {
 	// IsRepeat says that an earlier submission executed the same content. The result is that one's.
 	// From protocol 3 at most one submission has it unset. A crash can lose that result, so book by reference or position.
 	IsRepeat bool
-	// hasGroupStatus says that Status is the present one of a posted group, not that of the post's receipt.
-	hasGroupStatus bool
+	// hasSameContent says that the outcome is of a post whose payload differs from the submitted one only in optional fields.
+	hasSameContent bool
 	// Err is the cause of StatusRefused or StatusUnknown.
 	Err error
 
@@ -59,6 +64,14 @@ type Result struct {
 
 // HasReceipt reports whether the result has a position and a verified receipt.
 func (r *Result) HasReceipt() bool { return r.outcomes != nil }
+
+// IsOpen reports whether the result is that of an instruction which had not ended: it may still settle, or end without
+// settlement. Client.WaitForEnds returns the end.
+func (r *Result) IsOpen() bool { return r.HasReceipt() && r.GetOutcome().Status.IsInterim() }
+
+func (r *Result) getPosition() types.Position {
+	return types.Position{Height: r.Height, Index: r.Index}
+}
 
 // GetOutcome returns the verified outcome, or nil without a receipt. The caller must not modify it.
 func (r *Result) GetOutcome() *types.Outcome {
@@ -102,15 +115,20 @@ func (c *Client) newResult(outcomes *verify.OutcomeRange, offset int) Result {
 type ConflictError struct {
 	Reference string
 	// Field is the first that differs: reference, kind, action, debit_account, credit_account, amount, asset or group.
+	// It is trade_id if the firm has posted the same trade under another reference.
 	Field string
-	// First is the verified result of the reference's first use.
+	// First is the verified result of the reference's first use, or of its end if it has one.
 	First Result
 }
 
 func (e *ConflictError) Error() string {
+	if e.Field == "trade_id" {
+		return fmt.Sprintf("the trade id of reference %q is already used with that counterparty, at height %d, index %d; that use has the status %s",
+			e.Reference, e.First.Height, e.First.Index, e.First.Status)
+	}
 	if first := e.First.GetOutcome(); first != nil && first.GetReference() != e.Reference {
 		content := "the same accounts and amount"
-		if first.Status.IsInterim() {
+		if first.Status == types.StatusPending {
 			content = "a posted group"
 		} else if first.Action != nil {
 			content = "an action too"

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"math/big"
+	"math/bits"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,20 +30,28 @@ type Entry struct {
 	IsDebit  bool
 	Amount   types.Amount
 	Asset    types.Asset
-	// Counterparty is nil for a mint, a burn and a bond.
+	// Counterparty is nil for a mint, a burn, a bond and a position of a cycle.
 	Counterparty *types.AccountID
 	// Firm is the name of the firm that owns Reference.
 	Firm      string
 	Reference string
+	// Status is StatusSettled, except in a feed with IncludesUnbooked. An entry with another status has changed no balance.
+	Status string
+	// EndToEndID, MessageHash and TradeID are the optional fields of the row.
+	EndToEndID  string
+	MessageHash types.Hash
+	TradeID     string
 }
 
 func newEntry(message *zuvarov1.Entry) (Entry, error) {
 	asset, err := parseAsset(message.GetAsset(), message.GetDecimals())
+	messageHash, hashErr := parseOptionalHash(message.GetMessageHash())
 	return Entry{
 		Position: parsePosition(message.GetPosition()), Time: types.Time(message.GetTimeMs()).ToTime(), Account: types.AccountID(message.GetAccount()),
 		IsDebit: message.GetDirection() == "debit", Amount: types.Amount(message.GetAmountMinorUnits()), Asset: asset,
 		Counterparty: (*types.AccountID)(message.CounterpartyAccount), Firm: message.GetFirm(), Reference: message.GetReference(),
-	}, err
+		Status: StatusSettled, EndToEndID: message.GetEndToEndId(), MessageHash: messageHash, TradeID: message.GetTradeId(),
+	}, cmp.Or(err, hashErr)
 }
 
 // StatementRange bounds each end of a statement by a height, by a time, or not at all.
@@ -70,7 +80,30 @@ type Statement struct {
 // StatementLine is an entry with the balance after it.
 type StatementLine struct {
 	Entry
-	Balance types.Amount
+	// Balance is the low 64 bits of the balance. Entries that settled on their net effect are listed gross, so between
+	// them the balance can be negative or above types.MaxAmount. FormatBalance is exact there too.
+	Balance     types.Amount
+	balanceHigh int64
+}
+
+// addEntry applies l.Entry to the balance.
+func (l *StatementLine) addEntry() {
+	low, carry := bits.Add64(uint64(l.Balance), uint64(l.Amount), 0)
+	if l.IsDebit {
+		low, carry = bits.Sub64(uint64(l.Balance), uint64(l.Amount), 0)
+		carry = -carry
+	}
+	l.Balance, l.balanceHigh = types.Amount(low), l.balanceHigh+int64(carry)
+}
+
+// FormatBalance returns the balance as a decimal, such as "12.50" or "-0.01".
+func (l *StatementLine) FormatBalance() string {
+	if l.balanceHigh == 0 && l.Balance <= types.MaxAmount {
+		return l.Asset.FormatAmount(l.Balance)
+	}
+	balance, decimals := new(big.Int).Lsh(big.NewInt(l.balanceHigh), 64), int(l.Asset.GetDecimals())
+	balance.Add(balance, new(big.Int).SetUint64(uint64(l.Balance)))
+	return new(big.Rat).SetFrac(balance, new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)).FloatString(decimals)
 }
 
 // GetStatement returns the statement of an account. A range without an end reaches the current height.
@@ -221,12 +254,7 @@ func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bo
 			if line.Position.Compare(previous) <= 0 {
 				return fmt.Errorf("%w: a page repeats height %d, index %d", ErrInconsistentStatement, line.Position.Height, line.Position.Index)
 			}
-			if line.IsDebit {
-				line.Balance -= line.Amount
-			} else {
-				line.Balance += line.Amount
-			}
-			if !visit(line) {
+			if line.addEntry(); !visit(line) {
 				return nil
 			}
 		}
@@ -238,7 +266,7 @@ func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bo
 			return err
 		}
 	}
-	if line.Balance != s.Closing.Balance {
+	if line.Balance != s.Closing.Balance || line.balanceHigh != 0 {
 		return fmt.Errorf("%w: the entries end at %d minor units, the closing balance is %d", ErrInconsistentStatement, line.Balance, s.Closing.Balance)
 	}
 	return nil

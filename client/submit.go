@@ -5,13 +5,15 @@ import (
 	"errors"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Transfer is one row to settle.
 type Transfer struct {
 	// Firm is the name of the firm that owns the debit account, and signs.
-	Firm     string
+	Firm string
+	// Transfer.Options can make the row wait for funds, and add a deadline, a payee check and payment data.
 	Transfer types.Transfer
 	// IsReferenceOriginal declares that no spreadsheet has changed the reference. Without it, an unused reference is
 	// refused if it has the form of a damaged one, such as 15-Mar or a rounded number. One with an exponent always is.
@@ -51,22 +53,18 @@ func (c *Client) Settle(ctx context.Context, rows ...Transfer) ([]Result, error)
 
 // SubmitAction signs action with the keys of all its signers, and waits for its result.
 func (c *Client) SubmitAction(ctx context.Context, action Action) (Result, error) {
-	joint := &jointBatch{body: types.BatchBody{Kind: types.ActionBatch, ActionReference: action.Reference, Action: action.Payload}}
+	var signers []types.Signer
+	var keys []*crypto.Ed25519PrivateKey
 	for _, key := range action.Signers {
 		signer, err := key.getSigner(c.genesis)
 		if err != nil {
 			return Result{}, err
 		}
-		joint.body.Signers, joint.keys = append(joint.body.Signers, signer), append(joint.keys, key.PrivateKey)
+		signers, keys = append(signers, signer), append(keys, key.PrivateKey)
 	}
-	body, err := types.DecodeBatchBody(joint.body.Encode())
+	e, err := c.newActionEntry(action.Reference, action.Payload, signers, keys...)
 	if err != nil {
 		return Result{}, err
-	}
-	joint.body = *body
-	e := c.newJointEntry(joint)
-	if e.rows[0].firm == nil {
-		return Result{}, errors.New("the client has no key with which to check the reference of the action's first signer")
 	}
 	results, err := waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
 	if err != nil {

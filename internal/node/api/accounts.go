@@ -127,6 +127,14 @@ func (s *service) readAccounts(ctx context.Context, ids []types.AccountID, consi
 }
 
 func convertAccount(account *types.Account, firmName string) *zuvarov1.Account {
+	message := convertPastAccount(account, firmName)
+	message.ReservedBalance, message.ReservedMinorUnits = account.Asset.FormatAmount(account.Reserved), uint64(account.Reserved)
+	message.AvailableBalance, message.AvailableMinorUnits = account.Asset.FormatAmount(account.GetAvailable()), uint64(account.GetAvailable())
+	return message
+}
+
+// convertPastAccount omits the reservation, of which statements keep no history.
+func convertPastAccount(account *types.Account, firmName string) *zuvarov1.Account {
 	return &zuvarov1.Account{
 		Id: uint64(account.ID), Firm: firmName, Asset: account.Asset.GetCode(), Decimals: uint32(account.Asset.GetDecimals()),
 		Balance: account.Asset.FormatAmount(account.Balance), BalanceMinorUnits: uint64(account.Balance), IsClosed: account.IsClosed,

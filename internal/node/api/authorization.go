@@ -100,24 +100,6 @@ func (c *caller) canReadGroup(poster types.FirmID, debitFirms, creditFirms []typ
 	return isParty
 }
 
-// canReadOutcome reports whether the caller is party to outcome. Only its signer is party to a failed
-// transfer, so a counterparty does not learn that an account was short. The counterparties of a posted group know its rows anyway.
-func (s *service) canReadOutcome(caller *caller, outcome *types.Outcome) bool {
-	if caller.canReadReferences(outcome.Firm) {
-		return true
-	}
-	visible := *outcome
-	if outcome.Status == types.StatusWithdrawn || outcome.Status == types.StatusExpired {
-		visible.Status = types.StatusSettled
-	}
-	for entry := range visible.GetEntries() {
-		if account, exists := s.State.GetAccount(entry.Account); exists && caller.canReadAccounts(account.Firm) {
-			return true
-		}
-	}
-	return false
-}
-
 // requireCaller is identifyCaller for a call that needs a credential.
 func (s *service) requireCaller(ctx context.Context, header http.Header) (*caller, error) {
 	if header.Get("Authorization") == "" {

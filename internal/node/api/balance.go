@@ -25,7 +25,7 @@ func (s *service) GetBalance(ctx context.Context, request *connect.Request[zuvar
 	if err != nil {
 		return nil, err
 	}
-	response := new(zuvarov1.GetBalanceResponse)
+	response, convert := new(zuvarov1.GetBalanceResponse), convertAccount
 	switch {
 	case request.Msg.IncludeProof:
 		file, err := s.proveAccount(ctx, account.ID, height)
@@ -33,9 +33,12 @@ func (s *service) GetBalance(ctx context.Context, request *connect.Request[zuvar
 			return nil, err
 		}
 		account, height, response.ProofFile = file.Proof.Account, file.GetHeight(), string(file.Encode())
-	case height == 0 || height == currentHeight:
+	case height == 0:
 		height = currentHeight
+	case height == currentHeight:
+		convert = convertPastAccount // A node at a later height gives the same answer.
 	default:
+		convert = convertPastAccount
 		if account, err = s.rewindAccount(ctx, account, currentHeight, height); err != nil {
 			return nil, err
 		}
@@ -43,7 +46,7 @@ func (s *service) GetBalance(ctx context.Context, request *connect.Request[zuvar
 			return nil, err
 		}
 	}
-	response.Height, response.Account = uint64(height), convertAccount(&account, s.getFirmName(account.Firm))
+	response.Height, response.Account = uint64(height), convert(&account, s.getFirmName(account.Firm))
 	return connect.NewResponse(response), nil
 }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -13,18 +12,6 @@ import (
 
 // maxMergedRows ends a merged result, so that it stays far below maxResultMessageBytes.
 const maxMergedRows = 8192
-
-// firstUse is the outcome that used the reference of a row.
-type firstUse struct {
-	row      int
-	position types.Position
-	// outcome is nil if the caller may not see it or the node does not store it.
-	outcome *provenOutcome
-	// isCompared says that the node has read the outcome and compared it with the row.
-	isCompared bool
-	// isUnconfirmed says that the position is only probable until isCompared.
-	isUnconfirmed bool
-}
 
 // proveBatch decides a batch whose outcomes start at index first of block.
 func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, block *history.Block, first int) error {
@@ -38,7 +25,7 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 		}
 		c.proveFirstUses(ctx, batch, uses)
 	}
-	c.addReceiptBlock(batch, block)
+	c.addReceiptBlock(batch, c.getReceiptBlock(block))
 	batch.isRepeat = !batch.ownsTicket || !c.session.HasBundled(batch.ticket, block.FindBundle(batch.ID))
 	batch.outcomes = proveOutcomeRange(block, first, count)
 	batch.outcomes.IsRepeat = batch.isRepeat
@@ -72,18 +59,21 @@ func (c *submission) proveMergedBatches(batches []*submittedBatch, block *histor
 	first, last := batches[0], batches[len(batches)-1]
 	outcomes := proveOutcomeRange(block, int(first.position.Index), int(last.position.Index-first.position.Index)+last.GetRowCount())
 	outcomes.FurtherBatchCount = uint32(len(batches) - 1)
-	c.addReceiptBlock(first, block)
+	c.addReceiptBlock(first, c.getReceiptBlock(block))
 	for _, batch := range batches {
 		batch.outcomes, batch.receiptHeights, batch.isMerged = outcomes, first.receiptHeights, batch != first
 	}
 }
 
-func (c *submission) addReceiptBlock(batch *submittedBatch, block *history.Block) {
-	height := block.GetHeight()
-	if c.blocks[height] == nil {
-		c.blocks[height] = newReceiptBlock(block)
+func (c *submission) getReceiptBlock(block *history.Block) *receiptBlock {
+	if c.blocks[block.GetHeight()] == nil {
+		c.blocks[block.GetHeight()] = newReceiptBlock(block)
 	}
-	if !slices.Contains(batch.receiptHeights, height) {
+	return c.blocks[block.GetHeight()]
+}
+
+func (c *submission) addReceiptBlock(batch *submittedBatch, block *receiptBlock) {
+	if height := block.GetHeight(); !slices.Contains(batch.receiptHeights, height) {
 		batch.receiptHeights = append(batch.receiptHeights, height)
 	}
 }
@@ -140,58 +130,6 @@ func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelec
 	}
 	sortFirstUses(uses)
 	return uses, nil
-}
-
-func sortFirstUses(uses []firstUse) {
-	slices.SortFunc(uses, func(left, right firstUse) int {
-		return cmp.Or(cmp.Compare(left.position.Height, right.position.Height), cmp.Compare(left.row, right.row))
-	})
-}
-
-// proveFirstUses attaches uses to a batch whose signers are authorized. It adds each outcome that
-// equals the row or has its terms under a lookalike, which the caller therefore knows, or that its credential entitles it to.
-func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, uses []firstUse) {
-	var block *history.Block
-	var blockHeight types.Height
-	for index := 0; index < len(uses) && c.remainingProofCount > 0; index++ {
-		use := &uses[index]
-		if use.position.Height != blockHeight {
-			block, blockHeight = nil, use.position.Height // Without the block, the position lets the caller ask another node.
-			if c.waitForHeight(ctx, use.position.Height) == nil {
-				block, _ = c.readBlock(ctx, use.position.Height)
-			}
-		}
-		// A position that peers named can be false.
-		if block == nil || int(use.position.Index) >= block.Results.GetOutcomeCount() {
-			continue
-		}
-		if getCall(ctx).chargeMemory(provenOutcomeBytes) != nil {
-			break
-		}
-		outcome := proveOutcome(block, use.position.Index)
-		c.remainingProofCount--
-		use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && slices.ContainsFunc(action.AppendRowQueries(nil, &batch.BatchBody, use.row),
-			func(query types.ReferenceQuery) bool {
-				return query.IsUsedInBlock(&outcome.Outcome, &block.Header.Context)
-			})
-		if !use.isCompared {
-			continue
-		}
-		outcomeBlock := block
-		if block.Results.IsResolvable(int(use.position.Index)) && batch.Kind != types.ActionBatch {
-			if outcome, outcomeBlock = c.proveLatestOutcome(ctx, outcome); outcome == nil {
-				use.isCompared = false
-				continue
-			}
-			outcome = selectGroupRow(outcomeBlock, outcome, batch.GetRowOutcome(use.row).Transfer)
-			use.position = outcome.position
-		}
-		if field := batch.findDifferingField(use.row, &outcome.Outcome); field == "" || field == "reference" || c.canReadOutcome(c.caller, &outcome.Outcome) {
-			use.outcome = outcome
-			c.addReceiptBlock(batch, outcomeBlock)
-		}
-	}
-	batch.firstUses = uses
 }
 
 // resolveInadmissibleBatch decides a batch that can no longer execute but may have executed before

@@ -32,7 +32,7 @@ func mayOmitData(response connect.AnyResponse, err error) bool {
 		return isRefusal && (refusal.code == codeNotFound || refusal.code == codePermissionDenied)
 	}
 	switch response.Any().(type) {
-	case *zuvarov1.GetAccountsResponse, *zuvarov1.ListGroupsResponse:
+	case *zuvarov1.GetAccountsResponse, *zuvarov1.ListGroupsResponse, *zuvarov1.ListInstructionsResponse:
 		return true
 	}
 	return false

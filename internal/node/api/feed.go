@@ -19,8 +19,10 @@ const (
 	// A follower decodes up to readAheadCount blocks beyond the one that a feed reads, from the archive or after a block of minReadAheadOutcomes.
 	readAheadCount       = 8
 	minReadAheadOutcomes = 1024
-	// feedOutcomeBytes covers the longest outcome of a FeedBlock, with its index and its sides.
+	// feedOutcomeBytes covers the longest outcome of a FeedBlock without optional fields, with its index and its sides.
 	feedOutcomeBytes = 160
+	// optionalFieldBytes covers all optional fields of a row.
+	optionalFieldBytes = 256
 )
 
 // feedPage collects a firm's entries by scanning consecutive blocks. It uses no index, so it cannot
@@ -39,8 +41,9 @@ type feedPage struct {
 
 // feedOutcome is an outcome with entries of the firm.
 type feedOutcome struct {
-	index int
-	sides byte
+	index      int
+	sides      byte
+	hasOptions bool
 }
 
 // ReadFeed implements zuvarov1connect.QueryServiceHandler.
@@ -53,7 +56,10 @@ func (s *service) ReadFeed(ctx context.Context, request *connect.Request[zuvarov
 	if page.firm, err = s.findFirm(request.Msg.Firm); err != nil {
 		return nil, err
 	}
-	if !caller.canReadAccounts(page.firm) {
+	if _, isDefined := zuvarov1.FeedSelection_name[int32(request.Msg.Selection)]; !isDefined {
+		return nil, newError(codeInvalidRequest, "selection %d is not a FeedSelection", request.Msg.Selection)
+	}
+	if !caller.canReadAccounts(page.firm) && (!page.selectsEnds() || !caller.canReadReferences(page.firm)) {
 		return nil, newError(codePermissionDenied, "the feed of firm %q requires one of its keys with the read role, or an auditor key", request.Msg.Firm)
 	}
 	if page.remainingCount, err = parsePageSize(request.Msg.PageSize); err != nil {
@@ -100,6 +106,10 @@ func (p *feedPage) scanBlocks(ctx context.Context, lastHeight types.Height) erro
 	return nil
 }
 
+func (p *feedPage) selectsEnds() bool {
+	return p.request.Selection == zuvarov1.FeedSelection_FEED_SELECTION_ENDS
+}
+
 func (p *feedPage) isFull() bool { return p.remainingCount == 0 || p.byteCount >= maxPageBytes }
 
 // scanBlock adds entries of the cursor's block, and changes nothing if it fails.
@@ -109,7 +119,11 @@ func (p *feedPage) scanBlock(ctx context.Context) error {
 		return err
 	}
 	p.readAhead(ctx, block)
-	selected := p.selectOutcomes(block)
+	selectOutcomes := p.selectOutcomes
+	if p.selectsEnds() {
+		selectOutcomes = p.selectEnds
+	}
+	selected := selectOutcomes(block)
 	if len(selected) > 0 {
 		if err := getCall(ctx).chargeMemory(min(len(selected), p.remainingCount) * provenOutcomeBytes); err != nil {
 			return err
@@ -155,6 +169,16 @@ func (p *feedPage) readAhead(ctx context.Context, block *history.Block) {
 	}
 }
 
+// selectEnds returns the outcomes of block from the cursor on that end a reference of the firm. It reads no plain row.
+func (p *feedPage) selectEnds(block *history.Block) (selected []feedOutcome) {
+	for index, end := range block.Results.GetResolutions() {
+		if index >= int(p.cursor.Index) && end.Firm == p.firm {
+			selected = append(selected, feedOutcome{index: index, hasOptions: !end.Transfer.Options.IsZero()})
+		}
+	}
+	return selected
+}
+
 // selectOutcomes returns the outcomes of block from the cursor on that have entries of the firm.
 func (p *feedPage) selectOutcomes(block *history.Block) (selected []feedOutcome) {
 	const chunkLength = 256
@@ -180,8 +204,11 @@ func (p *feedPage) selectOutcomes(block *history.Block) (selected []feedOutcome)
 		if len(selected) > p.remainingCount {
 			break
 		}
+		if p.request.Selection == zuvarov1.FeedSelection_FEED_SELECTION_ALL && isVisibleToOwners(block, uint32(index), outcome.Status) {
+			outcome.Status = types.StatusSettled // Each step has its own copy.
+		}
 		for entry := range outcome.GetEntries() {
-			candidates, ids = append(candidates, feedOutcome{index, zuvarov1.GetFeedSide(entry.IsDebit)}), append(ids, entry.Account)
+			candidates, ids = append(candidates, feedOutcome{index, zuvarov1.GetFeedSide(entry.IsDebit), !entry.Options.IsZero()}), append(ids, entry.Account)
 			if len(ids) == chunkLength {
 				selectCandidates()
 			}
@@ -195,9 +222,12 @@ func (p *feedPage) selectOutcomes(block *history.Block) (selected []feedOutcome)
 func (p *feedPage) addEntries(block *history.Block, confirmed *zuvarov1.ConfirmedBlock, selected []feedOutcome) []feedOutcome {
 	for ; len(selected) > 0 && !p.isFull(); selected, p.remainingCount = selected[1:], p.remainingCount-1 {
 		outcome, position := block.Results.GetOutcome(selected[0].index), types.Position{Height: block.GetHeight(), Index: uint32(selected[0].index)}
-		for entry := range outcome.GetEntries() {
+		if p.selectsEnds() {
+			p.response.Ends = appendCounted(p.response.Ends, p.convertOutcome(&outcome, position), &p.byteCount)
+		}
+		for entry := range getLegEntries(outcome) {
 			if selected[0].sides&zuvarov1.GetFeedSide(entry.IsDebit) != 0 {
-				p.response.Entries = appendCounted(p.response.Entries, p.convertEntry(&entry, position, block.Header.Payload.Time), &p.byteCount)
+				p.response.Entries = appendCounted(p.response.Entries, p.convertEntry(&entry, outcome.Status, position, block.Header.Payload.Time), &p.byteCount)
 			}
 		}
 		if p.request.IncludeProofs {
@@ -219,6 +249,9 @@ func (p *feedPage) addFeedBlock(block *history.Block, confirmed *zuvarov1.Confir
 		index := selected[0].index
 		message.Indexes, message.Sides = append(message.Indexes, uint32(index)), append(message.Sides, selected[0].sides)
 		byteBound += feedOutcomeBytes + crypto.HashSize*bits.Len(uint(index^previousIndex))
+		if selected[0].hasOptions {
+			byteBound += optionalFieldBytes
+		}
 		indexes, previousIndex = append(indexes, index), index
 	}
 	outcomes, proof := block.Results.ProveOutcomes(indexes)

@@ -148,7 +148,10 @@ func convertFirm(caller *caller, directory *ledger.Directory, firm *ledger.Firm)
 	member := &zuvarov1.Member{
 		Id: uint32(firm.ID), Name: firm.Name, Status: firm.Status.String(), Keys: map[string]string{}, ApprovalThresholds: map[string]string{},
 		Bond: directory.BondAsset.FormatAmount(firm.Bond), RequiredBond: directory.BondAsset.FormatAmount(directory.GetRequiredBond(firm.Name)),
-		IsBondFrozen: firm.IsBondFrozen, OffenseCount: firm.OffenseCount, AccountAllowance: firm.AccountAllowance,
+		IsBondFrozen: firm.IsBondFrozen, OffenseCount: firm.OffenseCount, AccountAllowance: firm.AccountAllowance, Bic: firm.BIC, DefaultAccounts: map[string]uint64{},
+	}
+	for _, account := range firm.DefaultAccounts {
+		member.DefaultAccounts[account.Asset.GetCode()] = uint64(account.ID)
 	}
 	for _, key := range firm.Keys {
 		member.Keys[key.PublicKey.String()] = action.FormatRoles(key.Roles)

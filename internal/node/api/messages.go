@@ -24,6 +24,14 @@ func convertRange(heights store.Range) *zuvarov1.HeightRange {
 	return &zuvarov1.HeightRange{FirstHeight: uint64(max(heights.First, 1)), LastHeight: uint64(heights.Last)}
 }
 
+// formatOptionalHash returns "" for the zero hash.
+func formatOptionalHash(hash types.Hash) string {
+	if hash.IsZero() {
+		return ""
+	}
+	return hash.String()
+}
+
 func concatenateHashes(hashes []types.Hash) []byte {
 	buffer := make([]byte, 0, len(hashes)*crypto.HashSize)
 	for index := range hashes {

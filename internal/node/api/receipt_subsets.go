@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -13,31 +14,45 @@ import (
 )
 
 // proveSubsets answers a compact GetReceiptsRequest.
-func (s *service) proveSubsets(ctx context.Context, caller *caller, indexesByHeight map[types.Height][]uint32) (*connect.Response[zuvarov1.GetReceiptsResponse], error) {
+func (s *service) proveSubsets(ctx context.Context, caller *caller, indexesByHeight map[types.Height][]uint32, includesPayloads bool,
+) (*connect.Response[zuvarov1.GetReceiptsResponse], error) {
 	response := new(zuvarov1.GetReceiptsResponse)
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		subset := &zuvarov1.OutcomeSubset{Indexes: slices.Compact(slices.Sorted(slices.Values(indexesByHeight[height])))}
-		block, confirmed, err := s.readConfirmedBlock(ctx, height, subset.Indexes...)
+		indexes := slices.Compact(slices.Sorted(slices.Values(indexesByHeight[height])))
+		block, confirmed, err := s.readConfirmedBlock(ctx, height, indexes...)
 		if err == nil {
-			err = checkOutcomeIndex(block, subset.Indexes[len(subset.Indexes)-1])
+			err = checkOutcomeIndex(block, indexes[len(indexes)-1])
 		}
 		if err != nil {
 			return nil, err
 		}
-		indexes := make([]int, len(subset.Indexes))
-		for offset, index := range subset.Indexes {
-			indexes[offset] = int(index)
-		}
-		outcomes, proof := block.Results.ProveOutcomes(indexes)
-		for offset := range outcomes {
-			if !s.canReadOutcome(caller, &outcomes[offset]) {
-				return nil, newNoPartyError(block, subset.Indexes[offset])
+		subset, outcomes := proveSubset(block, confirmed, indexes)
+		subset.Payloads = map[uint32][]byte{}
+		for offset, index := range indexes {
+			if !s.canReadOutcome(caller, block, index, &outcomes[offset]) {
+				return nil, newNoPartyError(block, index)
+			}
+			if includesPayloads && outcomes[offset].Kind == types.ActionOutcome {
+				payload := findPayload(block, index)
+				if err := getCall(ctx).chargeMemory(len(payload)); err != nil {
+					return nil, err
+				}
+				subset.Payloads[index] = bytes.Clone(payload) // It must not keep the block in memory.
 			}
 		}
-		subset.Block, subset.Outcomes, subset.Proof = confirmed.toMessage(), encodeOutcomes(outcomes), concatenateHashes(proof)
 		response.Subsets = append(response.Subsets, subset)
 	}
 	return connect.NewResponse(response), nil
+}
+
+// proveSubset returns the outcomes of block at indexes, which ascend, and their message.
+func proveSubset(block *history.Block, confirmed *receiptBlock, indexes []uint32) (*zuvarov1.OutcomeSubset, []types.Outcome) {
+	leaves := make([]int, len(indexes))
+	for offset, index := range indexes {
+		leaves[offset] = int(index)
+	}
+	outcomes, proof := block.Results.ProveOutcomes(leaves)
+	return &zuvarov1.OutcomeSubset{Block: confirmed.toMessage(), Indexes: indexes, Outcomes: encodeOutcomes(outcomes), Proof: concatenateHashes(proof)}, outcomes
 }
 
 func checkOutcomeIndex(block *history.Block, index uint32) error {

@@ -36,7 +36,7 @@ func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuva
 		indexesByHeight[position.Height] = append(indexesByHeight[position.Height], position.Index)
 	}
 	if request.Msg.IsCompact {
-		return s.proveSubsets(ctx, caller, indexesByHeight)
+		return s.proveSubsets(ctx, caller, indexesByHeight, request.Msg.IncludePayloads)
 	}
 	response := &zuvarov1.GetReceiptsResponse{Proofs: make([]*zuvarov1.OutcomeProof, len(positions))}
 	var block *history.Block
@@ -55,100 +55,6 @@ func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuva
 		response.Proofs[index] = outcome.toMessage()
 	}
 	return connect.NewResponse(response), nil
-}
-
-// GetTransfer implements zuvarov1connect.LedgerServiceHandler.
-func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest],
-) (*connect.Response[zuvarov1.GetTransferResponse], error) {
-	caller, err := s.requireCaller(ctx, request.Header())
-	if err != nil {
-		return nil, err
-	}
-	position, err := s.locateTransfer(ctx, caller, request.Msg)
-	if err == nil && request.Msg.Position == nil {
-		position, err = s.locateLatestOutcome(ctx, position)
-	}
-	if err != nil {
-		return nil, err
-	}
-	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height, position.Index)
-	if err != nil {
-		return nil, err
-	}
-	outcome, err := s.proveOutcomeTo(caller, block, position.Index)
-	if err != nil {
-		return nil, err
-	}
-	response := &zuvarov1.GetTransferResponse{Transfer: s.convertOutcome(&outcome.Outcome, position), Block: confirmed.toMessage(), Proof: outcome.toMessage()}
-	if request.Msg.IncludeReceiptFile {
-		response.ReceiptFile = s.encodeReceiptFile(confirmed, outcome)
-	}
-	return connect.NewResponse(response), nil
-}
-
-func (s *service) convertOutcome(outcome *types.Outcome, position types.Position) *zuvarov1.Transfer {
-	transfer := &outcome.Transfer
-	message := &zuvarov1.Transfer{
-		Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
-		DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Status: outcome.GetReportedStatus().String(),
-		Amount: uint64(transfer.Amount), AmountMinorUnits: uint64(transfer.Amount), Asset: transfer.Asset.GetCode(), Decimals: uint32(transfer.Asset.GetDecimals()),
-	}
-	if outcome.Action == nil {
-		message.AmountDecimal = transfer.Asset.FormatAmount(transfer.Amount)
-	}
-	return message
-}
-
-func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {
-	if (request.Position != nil) == (request.Firm != "" || request.Reference != "") {
-		return types.Position{}, newError(codeInvalidRequest, "set either position, or firm and reference")
-	}
-	if request.Position != nil {
-		return parsePosition(request.Position)
-	}
-	firm, err := s.findFirm(request.Firm)
-	if err != nil {
-		return types.Position{}, err
-	}
-	if !caller.canReadReferences(firm) {
-		return types.Position{}, newError(codePermissionDenied, "only firm %q and auditors can look up its references", request.Firm)
-	}
-	queries := []types.ReferenceQuery{{Reference: request.Reference}}
-	uses, _, err := s.findReferencesUpTo(ctx, firm, queries, 0)
-	if err != nil {
-		return types.Position{}, err
-	}
-	if uses[0].Height != 0 {
-		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
-	}
-	file, isFileMissing := s.PredecessorFiles.GetFile(firm)
-	if file != nil {
-		if err := file.CheckUnused(queries[0]); err != nil {
-			return types.Position{}, newError(codeReferenceUsed, "this chain has no receipt, but reference %v", err)
-		}
-	}
-	// The reference is absent only if the node is current and its index has no gap.
-	if err := s.checkIndexesFirm(firm); err != nil {
-		return types.Position{}, err
-	}
-	height, err := s.waitUntilCurrent(ctx)
-	if err != nil {
-		return types.Position{}, err
-	}
-	uses, covered, err := s.findReferencesUpTo(ctx, firm, queries, height)
-	switch {
-	case err != nil:
-		return types.Position{}, err
-	case uses[0].Height != 0:
-		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
-	case isFileMissing:
-		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not on this chain, and this node lacks the firm's reference file of the earlier chain", request.Reference)
-	case covered.First > 1:
-		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not in heights %d to %d, and this node has not indexed earlier ones",
-			request.Reference, covered.First, covered.Last)
-	default:
-		return types.Position{}, newError(codeNotFound, "firm %q has not used reference %q up to height %d", request.Firm, request.Reference, covered.Last)
-	}
 }
 
 // readBlock returns in a turn. A block that must be decoded takes a turn of blockLane, so that the calls which need it
@@ -205,7 +111,7 @@ func (s *service) proveOutcomeTo(caller *caller, block *history.Block, index uin
 		return nil, err
 	}
 	outcome := proveOutcome(block, index)
-	if !s.canReadOutcome(caller, &outcome.Outcome) {
+	if !s.canReadOutcome(caller, block, index, &outcome.Outcome) {
 		return nil, newNoPartyError(block, index)
 	}
 	return outcome, nil

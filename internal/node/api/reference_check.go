@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -169,6 +170,11 @@ func (c *submission) checkReferenceDamage(batch *submittedBatch) error {
 	hasUse := make([]bool, batch.GetRowCount())
 	for _, use := range batch.check.uses {
 		hasUse[use.row] = true
+	}
+	if legs := action.ListPostedTransfers(&batch.BatchBody); len(legs) > 0 && !hasUse[0] {
+		if tradeID := legs[0].Options.GetFields().TradeID; tradeID != "" && lookalike.CheckDamage(tradeID) != nil {
+			return newError(codeReferenceDamaged, "this node submitted nothing: trade id %q %v", tradeID, lookalike.CheckDamage(tradeID))
+		}
 	}
 	for row, transfer := range batch.Transfers {
 		if err := lookalike.CheckDamage(transfer.Reference); err != nil && !hasUse[row] && (!c.refusesOnlyExponents || errors.Is(err, lookalike.ErrExponent)) {

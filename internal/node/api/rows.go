@@ -41,14 +41,6 @@ func (s *service) describeUncomparedDuplicates(ctx context.Context, batch *submi
 	return nil
 }
 
-// findDifferingField compares row with its first use. The grouping is no content for a row that is sent alone.
-func (b *submittedBatch) findDifferingField(row int, first *types.Outcome) string {
-	if field := b.GetRowOutcome(row).FindDifferingField(first); field != "group" || b.Kind != types.TransferBatch {
-		return field
-	}
-	return ""
-}
-
 // hasOneSubmitter reports whether every copy of the batch stems from one submission. Independent clients can sign the
 // same bytes in version 1, which has no nonce, and each signer of a co-signed batch can submit it.
 func (b *submittedBatch) hasOneSubmitter() bool { return b.HasCheckedHash() && len(b.Signers) == 1 }
@@ -84,11 +76,14 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 		}
 	}
 	for _, use := range batch.firstUses {
+		row := rows[use.row]
+		if use.isCompared {
+			row.DifferingField = use.differingField
+		}
 		if use.outcome == nil {
 			continue
 		}
-		row := rows[use.row]
-		if row.DifferingField = batch.findDifferingField(use.row, &use.outcome.Outcome); row.DifferingField == "" {
+		if row.DifferingField == "" {
 			row.IsRepeat, row.Status, row.Position = true, use.outcome.Status.String(), convertPosition(use.position)
 			if includeFiles {
 				addFile(row, use.outcome)

@@ -90,7 +90,7 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 	}
 	firmName := s.getFirmName(account.Firm)
 	response := &zuvarov1.GetStatementResponse{
-		Range: convertRange(heights), Opening: convertAccount(&opening, firmName), Closing: convertAccount(&closing, firmName), IsProvisional: isProvisional,
+		Range: convertRange(heights), Opening: convertPastAccount(&opening, firmName), Closing: convertPastAccount(&closing, firmName), IsProvisional: isProvisional,
 	}
 	if heights.First <= heights.Last {
 		heightLimit := max(minPageHeights, int(request.Msg.PageSize)/outcomesPerPageHeight)
@@ -250,7 +250,7 @@ func (s *service) addStatementEntries(ctx context.Context, response *zuvarov1.Ge
 		}
 		for entry := range row.Outcome.GetEntries() {
 			if entry.Account == account {
-				response.Entries = appendCounted(response.Entries, s.convertEntry(&entry, position, row.Time), &byteCount)
+				response.Entries = appendCounted(response.Entries, s.convertEntry(&entry, types.StatusSettled, position, row.Time), &byteCount)
 			}
 		}
 		if len(response.Entries) == previousCount {
@@ -293,12 +293,13 @@ func (s *service) readRows(ctx context.Context, positions []types.Position) ([]h
 	return rows, nil
 }
 
-func (s *service) convertEntry(entry *types.Entry, position types.Position, blockTime types.Time) *zuvarov1.Entry {
-	amount := entry.Asset.FormatAmount(entry.Amount)
+func (s *service) convertEntry(entry *types.Entry, status types.Status, position types.Position, blockTime types.Time) *zuvarov1.Entry {
+	amount, fields := entry.Asset.FormatAmount(entry.Amount), entry.Options.GetFields()
 	message := &zuvarov1.Entry{
 		Position: convertPosition(position), TimeMs: int64(blockTime), Account: uint64(entry.Account), Direction: entry.GetDirection(),
 		Amount: amount, AmountDecimal: amount, AmountMinorUnits: uint64(entry.Amount),
 		Asset: entry.Asset.GetCode(), Decimals: uint32(entry.Asset.GetDecimals()), Firm: s.getFirmName(entry.Firm), Reference: entry.Reference,
+		Status: status.String(), EndToEndId: fields.EndToEndID, MessageHash: formatOptionalHash(fields.MessageHash), TradeId: fields.TradeID,
 	}
 	if entry.HasCounterparty {
 		message.CounterpartyAccount = new(uint64(entry.Counterparty))

@@ -2,7 +2,6 @@ package referencetable
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -130,17 +129,14 @@ func (t *Tables) hasPendingRow(ctx context.Context, position types.Position, que
 	}
 }
 
-// FindResolution returns the position of the outcome that supersedes the interim outcome of the firm's
-// reference, or a zero position if there is none up to coveredHeight.
-func (t *Tables) FindResolution(ctx context.Context, firm types.FirmID, reference string, waitForArchive ArchiveWaiter,
-) (_ types.Position, coveredHeight types.Height, err error) {
-	found, err := t.findCandidates(ctx, &Candidates{firm: firm, queries: []types.ReferenceQuery{{Reference: reference}}, isForEnds: true})
+// FindResolutions returns for each of the firm's references the outcome that supersedes its interim one, or the zero
+// value if there is none up to coveredHeight.
+func (t *Tables) FindResolutions(ctx context.Context, firm types.FirmID, references []string, waitForArchive ArchiveWaiter,
+) (_ []Use, coveredHeight types.Height, err error) {
+	queries, _ := types.JoinQueries(references, nil) // It fails only for terms.
+	found, err := t.findCandidates(ctx, &Candidates{firm: firm, queries: queries, isForEnds: true})
 	if err != nil {
-		return types.Position{}, 0, err
+		return nil, 0, err
 	}
-	use := t.ConfirmUses(ctx, found, waitForArchive)[0]
-	if use.IsUnconfirmed {
-		return types.Position{}, 0, fmt.Errorf("the group of reference %q has probably ended at height %d, which is %w", reference, use.Height, history.ErrUnavailable)
-	}
-	return use.Position, found.CoveredHeight, nil
+	return t.ConfirmUses(ctx, found, waitForArchive), found.CoveredHeight, nil
 }

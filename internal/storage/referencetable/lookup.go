@@ -174,9 +174,11 @@ func (t *Tables) searchView(ctx context.Context, view *firmView, found *Candidat
 }
 
 func (t *Tables) searchFormerIndex(ctx context.Context, found *Candidates) (err error) {
-	positions := make([]types.Position, 1)
+	positions := make([]types.Position, len(found.queries))
 	if found.isForEnds {
-		positions[0], err = t.config.FormerIndex.FindResolution(found.firm, found.queries[0].Reference)
+		for index := 0; index < len(positions) && err == nil; index++ {
+			positions[index], err = t.config.FormerIndex.FindResolution(found.firm, found.queries[index].Reference)
+		}
 	} else {
 		positions, err = t.config.FormerIndex.FindReferences(ctx, found.firm, found.queries)
 	}

@@ -131,7 +131,8 @@ func TestResolutionIsFoundAfterTheWindow(t *testing.T) {
 		t.Fatalf("resolutions = %v, expected an approval and a withdrawal", expected)
 	}
 	for reference, position := range expected {
-		if actual, height, err := tables.FindResolution(t.Context(), 0, reference, nil); actual != position || height != c.getHeight() || err != nil {
+		if actual, height, err := tables.FindResolutions(t.Context(), 0, []string{"unused", reference}, nil); !slices.Equal(actual, []Use{{}, {Position: position}}) ||
+			height != c.getHeight() || err != nil {
 			t.Errorf("resolution of %q = %v up to height %d, error = %v, expected %v", reference, actual, height, err, position)
 		}
 	}

@@ -455,13 +455,20 @@ type Transfer struct {
 	// Equals amount_minor_units, unlike Entry.amount. Prefer the two fields that name their unit.
 	Amount uint64 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	Asset  string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
-	// The result code, such as "settled" or "insufficient_funds". A settled action is "applied".
+	// The result code, such as "settled", "waiting" or "insufficient_funds". A settled action is "applied".
 	Status string `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	// The amount as a decimal, such as "12.50". It is empty for an action.
 	AmountDecimal    string `protobuf:"bytes,9,opt,name=amount_decimal,json=amountDecimal,proto3" json:"amount_decimal,omitempty"`
 	AmountMinorUnits uint64 `protobuf:"varint,10,opt,name=amount_minor_units,json=amountMinorUnits,proto3" json:"amount_minor_units,omitempty"`
 	// The decimal places of the asset.
-	Decimals      uint32 `protobuf:"varint,11,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Decimals uint32 `protobuf:"varint,11,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	// "transfer"; "debit" or "credit" for one side alone, as in a cycle; "action"; or "reference" for a further reference of a trade.
+	Kind string `protobuf:"bytes,12,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The optional fields of the row, or empty and 0. The hash is in hexadecimal, and the deadline in Unix milliseconds.
+	EndToEndId    string `protobuf:"bytes,13,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	MessageHash   string `protobuf:"bytes,14,opt,name=message_hash,json=messageHash,proto3" json:"message_hash,omitempty"`
+	TradeId       string `protobuf:"bytes,15,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	DeadlineMs    int64  `protobuf:"varint,16,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +580,41 @@ func (x *Transfer) GetDecimals() uint32 {
 	return 0
 }
 
+func (x *Transfer) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Transfer) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *Transfer) GetMessageHash() string {
+	if x != nil {
+		return x.MessageHash
+	}
+	return ""
+}
+
+func (x *Transfer) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
+	}
+	return ""
+}
+
+func (x *Transfer) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
 var File_zuvaro_v1_common_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_common_proto_rawDesc = "" +
@@ -598,7 +640,7 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\fOutcomeProof\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xf0\x02\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x86\x04\n" +
 	"\bTransfer\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x1c\n" +
@@ -611,7 +653,14 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\x0eamount_decimal\x18\t \x01(\tR\ramountDecimal\x12,\n" +
 	"\x12amount_minor_units\x18\n" +
 	" \x01(\x04R\x10amountMinorUnits\x12\x1a\n" +
-	"\bdecimals\x18\v \x01(\rR\bdecimals*\xdc\x04\n" +
+	"\bdecimals\x18\v \x01(\rR\bdecimals\x12\x12\n" +
+	"\x04kind\x18\f \x01(\tR\x04kind\x12!\n" +
+	"\rend_to_end_id\x18\r \x01(\tR\n" +
+	"endToEndId\x12!\n" +
+	"\fmessage_hash\x18\x0e \x01(\tR\vmessageHash\x12\x19\n" +
+	"\btrade_id\x18\x0f \x01(\tR\atradeId\x12\x1f\n" +
+	"\vdeadline_ms\x18\x10 \x01(\x03R\n" +
+	"deadlineMs*\xdc\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x01\x12\x1d\n" +

@@ -255,9 +255,13 @@ type Member struct {
 	DailyThresholdAssets []string `protobuf:"bytes,12,rep,name=daily_threshold_assets,json=dailyThresholdAssets,proto3" json:"daily_threshold_assets,omitempty"`
 	// The number of the firm's committed offenses, which a proposal on its bond names. All heights before protocol 3 count
 	// as one from the next offense on, and 0 with a frozen bond means 1.
-	OffenseCount  uint64 `protobuf:"varint,13,opt,name=offense_count,json=offenseCount,proto3" json:"offense_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OffenseCount uint64 `protobuf:"varint,13,opt,name=offense_count,json=offenseCount,proto3" json:"offense_count,omitempty"`
+	// The firm's business identifier code (ISO 9362), or empty.
+	Bic string `protobuf:"bytes,14,opt,name=bic,proto3" json:"bic,omitempty"`
+	// By asset code, the account for payments that name only the firm.
+	DefaultAccounts map[string]uint64 `protobuf:"bytes,15,rep,name=default_accounts,json=defaultAccounts,proto3" json:"default_accounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -379,6 +383,20 @@ func (x *Member) GetOffenseCount() uint64 {
 		return x.OffenseCount
 	}
 	return 0
+}
+
+func (x *Member) GetBic() string {
+	if x != nil {
+		return x.Bic
+	}
+	return ""
+}
+
+func (x *Member) GetDefaultAccounts() map[string]uint64 {
+	if x != nil {
+		return x.DefaultAccounts
+	}
+	return nil
 }
 
 type RosterEntry struct {
@@ -1076,7 +1094,7 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	" \x03(\v2\x16.zuvaro.v1.RosterEntryR\x11leavingValidators\x1a=\n" +
 	"\x0fParametersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x06\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1091,13 +1109,18 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	" \x01(\x04R\x10accountAllowance\x12Z\n" +
 	"\x13approval_thresholds\x18\v \x03(\v2).zuvaro.v1.Member.ApprovalThresholdsEntryR\x12approvalThresholds\x124\n" +
 	"\x16daily_threshold_assets\x18\f \x03(\tR\x14dailyThresholdAssets\x12#\n" +
-	"\roffense_count\x18\r \x01(\x04R\foffenseCount\x1a7\n" +
+	"\roffense_count\x18\r \x01(\x04R\foffenseCount\x12\x10\n" +
+	"\x03bic\x18\x0e \x01(\tR\x03bic\x12Q\n" +
+	"\x10default_accounts\x18\x0f \x03(\v2&.zuvaro.v1.Member.DefaultAccountsEntryR\x0fdefaultAccounts\x1a7\n" +
 	"\tKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +
 	"\x17ApprovalThresholdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14DefaultAccountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +
 	"\vRosterEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
@@ -1171,7 +1194,7 @@ func file_zuvaro_v1_governance_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_governance_proto_rawDescData
 }
 
-var file_zuvaro_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_zuvaro_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_zuvaro_v1_governance_proto_goTypes = []any{
 	(*GetConsortiumRequest)(nil),  // 0: zuvaro.v1.GetConsortiumRequest
 	(*GetConsortiumResponse)(nil), // 1: zuvaro.v1.GetConsortiumResponse
@@ -1189,7 +1212,8 @@ var file_zuvaro_v1_governance_proto_goTypes = []any{
 	nil,                           // 13: zuvaro.v1.Consortium.ParametersEntry
 	nil,                           // 14: zuvaro.v1.Member.KeysEntry
 	nil,                           // 15: zuvaro.v1.Member.ApprovalThresholdsEntry
-	(*Position)(nil),              // 16: zuvaro.v1.Position
+	nil,                           // 16: zuvaro.v1.Member.DefaultAccountsEntry
+	(*Position)(nil),              // 17: zuvaro.v1.Position
 }
 var file_zuvaro_v1_governance_proto_depIdxs = []int32{
 	2,  // 0: zuvaro.v1.GetConsortiumResponse.consortium:type_name -> zuvaro.v1.Consortium
@@ -1200,23 +1224,24 @@ var file_zuvaro_v1_governance_proto_depIdxs = []int32{
 	4,  // 5: zuvaro.v1.Consortium.leaving_validators:type_name -> zuvaro.v1.RosterEntry
 	14, // 6: zuvaro.v1.Member.keys:type_name -> zuvaro.v1.Member.KeysEntry
 	15, // 7: zuvaro.v1.Member.approval_thresholds:type_name -> zuvaro.v1.Member.ApprovalThresholdsEntry
-	8,  // 8: zuvaro.v1.PreviewActionResponse.tally:type_name -> zuvaro.v1.Tally
-	2,  // 9: zuvaro.v1.PreviewActionResponse.consortium:type_name -> zuvaro.v1.Consortium
-	11, // 10: zuvaro.v1.ListGroupsResponse.groups:type_name -> zuvaro.v1.PostedGroup
-	12, // 11: zuvaro.v1.PostedGroup.rows:type_name -> zuvaro.v1.PostedRow
-	16, // 12: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
-	16, // 13: zuvaro.v1.PostedGroup.expiry_position:type_name -> zuvaro.v1.Position
-	0,  // 14: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
-	6,  // 15: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
-	9,  // 16: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
-	1,  // 17: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
-	7,  // 18: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
-	10, // 19: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 8: zuvaro.v1.Member.default_accounts:type_name -> zuvaro.v1.Member.DefaultAccountsEntry
+	8,  // 9: zuvaro.v1.PreviewActionResponse.tally:type_name -> zuvaro.v1.Tally
+	2,  // 10: zuvaro.v1.PreviewActionResponse.consortium:type_name -> zuvaro.v1.Consortium
+	11, // 11: zuvaro.v1.ListGroupsResponse.groups:type_name -> zuvaro.v1.PostedGroup
+	12, // 12: zuvaro.v1.PostedGroup.rows:type_name -> zuvaro.v1.PostedRow
+	17, // 13: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
+	17, // 14: zuvaro.v1.PostedGroup.expiry_position:type_name -> zuvaro.v1.Position
+	0,  // 15: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
+	6,  // 16: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
+	9,  // 17: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
+	1,  // 18: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
+	7,  // 19: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
+	10, // 20: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_governance_proto_init() }
@@ -1231,7 +1256,7 @@ func file_zuvaro_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_governance_proto_rawDesc), len(file_zuvaro_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -674,12 +674,12 @@ func (x *SubmitBatchResponse) GetResult() *BatchResult {
 type RowResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The result code. A repeat has the status of its first outcome. "too_many_lookalikes" is no
-	// outcome: the reference is unused, and the row can be signed again after one reference window.
+	// The result code. A repeat has the status of its first outcome, or of its end. "waiting" and "pending" have not settled,
+	// and end later. After "too_many_lookalikes" and "queue_full" the reference is unused, and the row can be signed again later.
 	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Unset if the row has no position.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	// The same transfer was executed earlier; status and position are those of the first outcome.
+	// The same transfer was executed earlier; status and position are those of the first outcome, or of its end.
 	// For a version 1 batch, or one that several firms signed, it is also set if another call submitted the same bytes first.
 	IsRepeat bool `protobuf:"varint,4,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	// For a reference that was used with other content: the first field that differs, if the caller
@@ -1064,9 +1064,11 @@ type GetReceiptsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Positions []*Position            `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Returns subsets in place of blocks and proofs.
-	IsCompact     bool `protobuf:"varint,2,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCompact bool `protobuf:"varint,2,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
+	// With is_compact: adds the payloads of the caller's actions.
+	IncludePayloads bool `protobuf:"varint,3,opt,name=include_payloads,json=includePayloads,proto3" json:"include_payloads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetReceiptsRequest) Reset() {
@@ -1109,6 +1111,13 @@ func (x *GetReceiptsRequest) GetPositions() []*Position {
 func (x *GetReceiptsRequest) GetIsCompact() bool {
 	if x != nil {
 		return x.IsCompact
+	}
+	return false
+}
+
+func (x *GetReceiptsRequest) GetIncludePayloads() bool {
+	if x != nil {
+		return x.IncludePayloads
 	}
 	return false
 }
@@ -1184,7 +1193,9 @@ type OutcomeSubset struct {
 	// For each index, the encoded outcome.
 	Outcomes [][]byte `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The joint Merkle proof, as in FeedBlock.
-	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// With include_payloads: by index, the payload whose hash is in the outcome of an action.
+	Payloads      map[uint32][]byte `protobuf:"bytes,5,rep,name=payloads,proto3" json:"payloads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,7 +1258,15 @@ func (x *OutcomeSubset) GetProof() []byte {
 	return nil
 }
 
-// GetTransferRequest selects a transfer either by position, or by firm and reference.
+func (x *OutcomeSubset) GetPayloads() map[uint32][]byte {
+	if x != nil {
+		return x.Payloads
+	}
+	return nil
+}
+
+// GetTransferRequest selects a transfer either by position, or by firm and reference. A reference leads to the end of its instruction,
+// if that has one. Another party than the firm gets the first leg that debits or credits its accounts.
 type GetTransferRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1255,8 +1274,10 @@ type GetTransferRequest struct {
 	Reference string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Adds the self-contained receipt, which grows by one proof an epoch.
 	IncludeReceiptFile bool `protobuf:"varint,4,opt,name=include_receipt_file,json=includeReceiptFile,proto3" json:"include_receipt_file,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Adds legs and leg_proofs.
+	IncludeLegs   bool `protobuf:"varint,5,opt,name=include_legs,json=includeLegs,proto3" json:"include_legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransferRequest) Reset() {
@@ -1317,13 +1338,23 @@ func (x *GetTransferRequest) GetIncludeReceiptFile() bool {
 	return false
 }
 
+func (x *GetTransferRequest) GetIncludeLegs() bool {
+	if x != nil {
+		return x.IncludeLegs
+	}
+	return false
+}
+
 type GetTransferResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Transfer *Transfer              `protobuf:"bytes,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Block    *ConfirmedBlock        `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	Proof    *OutcomeProof          `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The JSON text that "zuvaro verify" checks.
-	ReceiptFile   string `protobuf:"bytes,4,opt,name=receipt_file,json=receiptFile,proto3" json:"receipt_file,omitempty"`
+	ReceiptFile string `protobuf:"bytes,4,opt,name=receipt_file,json=receiptFile,proto3" json:"receipt_file,omitempty"`
+	// Those rows of the transfer's group or instruction that the caller may read, in order. An action has none.
+	Legs          []*Transfer    `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
+	LegProofs     *OutcomeSubset `protobuf:"bytes,6,opt,name=leg_proofs,json=legProofs,proto3" json:"leg_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1417,20 @@ func (x *GetTransferResponse) GetReceiptFile() string {
 	return ""
 }
 
+func (x *GetTransferResponse) GetLegs() []*Transfer {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *GetTransferResponse) GetLegProofs() *OutcomeSubset {
+	if x != nil {
+		return x.LegProofs
+	}
+	return nil
+}
+
 // ReadConsistency weakens a read. Without it, a read reflects every transfer that any node
 // acknowledged before the call.
 type ReadConsistency struct {
@@ -1439,14 +1484,19 @@ type Account struct {
 	// The name of the owner.
 	Firm  string `protobuf:"bytes,2,opt,name=firm,proto3" json:"firm,omitempty"`
 	Asset string `protobuf:"bytes,3,opt,name=asset,proto3" json:"asset,omitempty"`
-	// The balance as a decimal, such as "12.50".
+	// The booked balance as a decimal, such as "12.50".
 	Balance           string `protobuf:"bytes,4,opt,name=balance,proto3" json:"balance,omitempty"`
 	BalanceMinorUnits uint64 `protobuf:"varint,5,opt,name=balance_minor_units,json=balanceMinorUnits,proto3" json:"balance_minor_units,omitempty"`
 	// The decimal places of the asset.
-	Decimals      uint32 `protobuf:"varint,6,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	IsClosed      bool   `protobuf:"varint,7,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Decimals uint32 `protobuf:"varint,6,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	IsClosed bool   `protobuf:"varint,7,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// The part of the balance that open instructions hold, and the rest. They are empty and 0 for a past height without a proof.
+	ReservedBalance     string `protobuf:"bytes,8,opt,name=reserved_balance,json=reservedBalance,proto3" json:"reserved_balance,omitempty"`
+	ReservedMinorUnits  uint64 `protobuf:"varint,9,opt,name=reserved_minor_units,json=reservedMinorUnits,proto3" json:"reserved_minor_units,omitempty"`
+	AvailableBalance    string `protobuf:"bytes,10,opt,name=available_balance,json=availableBalance,proto3" json:"available_balance,omitempty"`
+	AvailableMinorUnits uint64 `protobuf:"varint,11,opt,name=available_minor_units,json=availableMinorUnits,proto3" json:"available_minor_units,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1526,6 +1576,34 @@ func (x *Account) GetIsClosed() bool {
 		return x.IsClosed
 	}
 	return false
+}
+
+func (x *Account) GetReservedBalance() string {
+	if x != nil {
+		return x.ReservedBalance
+	}
+	return ""
+}
+
+func (x *Account) GetReservedMinorUnits() uint64 {
+	if x != nil {
+		return x.ReservedMinorUnits
+	}
+	return 0
+}
+
+func (x *Account) GetAvailableBalance() string {
+	if x != nil {
+		return x.AvailableBalance
+	}
+	return ""
+}
+
+func (x *Account) GetAvailableMinorUnits() uint64 {
+	if x != nil {
+		return x.AvailableMinorUnits
+	}
+	return 0
 }
 
 type GetAccountRequest struct {
@@ -2500,7 +2578,7 @@ var File_zuvaro_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xe8\x02\n" +
+	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\x1a\x1bzuvaro/v1/instruction.proto\"\xe8\x02\n" +
 	"\x14SubmitBatchesRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1d\n" +
 	"\n" +
@@ -2583,33 +2661,42 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"f\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\x91\x01\n" +
 	"\x12GetReceiptsRequest\x121\n" +
 	"\tpositions\x18\x01 \x03(\v2\x13.zuvaro.v1.PositionR\tpositions\x12\x1d\n" +
 	"\n" +
-	"is_compact\x18\x02 \x01(\bR\tisCompact\"\xad\x01\n" +
+	"is_compact\x18\x02 \x01(\bR\tisCompact\x12)\n" +
+	"\x10include_payloads\x18\x03 \x01(\bR\x0fincludePayloads\"\xad\x01\n" +
 	"\x13GetReceiptsResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12/\n" +
 	"\x06proofs\x18\x02 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs\x122\n" +
-	"\asubsets\x18\x03 \x03(\v2\x18.zuvaro.v1.OutcomeSubsetR\asubsets\"\x8c\x01\n" +
+	"\asubsets\x18\x03 \x03(\v2\x18.zuvaro.v1.OutcomeSubsetR\asubsets\"\x8d\x02\n" +
 	"\rOutcomeSubset\x12/\n" +
 	"\x05block\x18\x01 \x01(\v2\x19.zuvaro.v1.ConfirmedBlockR\x05block\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x1a\n" +
 	"\boutcomes\x18\x03 \x03(\fR\boutcomes\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa9\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12B\n" +
+	"\bpayloads\x18\x05 \x03(\v2&.zuvaro.v1.OutcomeSubset.PayloadsEntryR\bpayloads\x1a;\n" +
+	"\rPayloadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcc\x01\n" +
 	"\x12GetTransferRequest\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\tR\treference\x120\n" +
-	"\x14include_receipt_file\x18\x04 \x01(\bR\x12includeReceiptFile\"\xc9\x01\n" +
+	"\x14include_receipt_file\x18\x04 \x01(\bR\x12includeReceiptFile\x12!\n" +
+	"\finclude_legs\x18\x05 \x01(\bR\vincludeLegs\"\xab\x02\n" +
 	"\x13GetTransferResponse\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.zuvaro.v1.TransferR\btransfer\x12/\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.zuvaro.v1.ConfirmedBlockR\x05block\x12-\n" +
 	"\x05proof\x18\x03 \x01(\v2\x17.zuvaro.v1.OutcomeProofR\x05proof\x12!\n" +
-	"\freceipt_file\x18\x04 \x01(\tR\vreceiptFile\"0\n" +
+	"\freceipt_file\x18\x04 \x01(\tR\vreceiptFile\x12'\n" +
+	"\x04legs\x18\x05 \x03(\v2\x13.zuvaro.v1.TransferR\x04legs\x127\n" +
+	"\n" +
+	"leg_proofs\x18\x06 \x01(\v2\x18.zuvaro.v1.OutcomeSubsetR\tlegProofs\"0\n" +
 	"\x0fReadConsistency\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x01 \x01(\x04R\tminHeight\"\xc6\x01\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\"\x84\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
@@ -2617,7 +2704,12 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\abalance\x18\x04 \x01(\tR\abalance\x12.\n" +
 	"\x13balance_minor_units\x18\x05 \x01(\x04R\x11balanceMinorUnits\x12\x1a\n" +
 	"\bdecimals\x18\x06 \x01(\rR\bdecimals\x12\x1b\n" +
-	"\tis_closed\x18\a \x01(\bR\bisClosed\"a\n" +
+	"\tis_closed\x18\a \x01(\bR\bisClosed\x12)\n" +
+	"\x10reserved_balance\x18\b \x01(\tR\x0freservedBalance\x120\n" +
+	"\x14reserved_minor_units\x18\t \x01(\x04R\x12reservedMinorUnits\x12+\n" +
+	"\x11available_balance\x18\n" +
+	" \x01(\tR\x10availableBalance\x122\n" +
+	"\x15available_minor_units\x18\v \x01(\x04R\x13availableMinorUnits\"a\n" +
 	"\x11GetAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.zuvaro.v1.ReadConsistencyR\vconsistency\"Z\n" +
@@ -2678,13 +2770,16 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x04Firm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\fis_suspended\x18\x03 \x01(\bR\visSuspended2\xfd\x06\n" +
+	"\fis_suspended\x18\x03 \x01(\bR\visSuspended2\xf0\b\n" +
 	"\rLedgerService\x12T\n" +
 	"\rSubmitBatches\x12\x1f.zuvaro.v1.SubmitBatchesRequest\x1a .zuvaro.v1.SubmitBatchesResponse0\x01\x12L\n" +
 	"\vSubmitBatch\x12\x1d.zuvaro.v1.SubmitBatchRequest\x1a\x1e.zuvaro.v1.SubmitBatchResponse\x12X\n" +
 	"\x0fCheckReferences\x12!.zuvaro.v1.CheckReferencesRequest\x1a\".zuvaro.v1.CheckReferencesResponse\x12L\n" +
 	"\vGetReceipts\x12\x1d.zuvaro.v1.GetReceiptsRequest\x1a\x1e.zuvaro.v1.GetReceiptsResponse\x12L\n" +
-	"\vGetTransfer\x12\x1d.zuvaro.v1.GetTransferRequest\x1a\x1e.zuvaro.v1.GetTransferResponse\x12I\n" +
+	"\vGetTransfer\x12\x1d.zuvaro.v1.GetTransferRequest\x1a\x1e.zuvaro.v1.GetTransferResponse\x12C\n" +
+	"\bFindEnds\x12\x1a.zuvaro.v1.FindEndsRequest\x1a\x1b.zuvaro.v1.FindEndsResponse\x12[\n" +
+	"\x10ListInstructions\x12\".zuvaro.v1.ListInstructionsRequest\x1a#.zuvaro.v1.ListInstructionsResponse\x12O\n" +
+	"\fListMandates\x12\x1e.zuvaro.v1.ListMandatesRequest\x1a\x1f.zuvaro.v1.ListMandatesResponse\x12I\n" +
 	"\n" +
 	"GetAccount\x12\x1c.zuvaro.v1.GetAccountRequest\x1a\x1d.zuvaro.v1.GetAccountResponse\x12L\n" +
 	"\vGetAccounts\x12\x1d.zuvaro.v1.GetAccountsRequest\x1a\x1e.zuvaro.v1.GetAccountsResponse\x12U\n" +
@@ -2706,116 +2801,132 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
-	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
-	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
-	(*FirmWindow)(nil),              // 2: zuvaro.v1.FirmWindow
-	(*BatchResult)(nil),             // 3: zuvaro.v1.BatchResult
-	(*BatchOutcomes)(nil),           // 4: zuvaro.v1.BatchOutcomes
-	(*FirstOutcome)(nil),            // 5: zuvaro.v1.FirstOutcome
-	(*SubmitBatchRequest)(nil),      // 6: zuvaro.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),     // 7: zuvaro.v1.SubmitBatchResponse
-	(*RowResult)(nil),               // 8: zuvaro.v1.RowResult
-	(*CheckReferencesRequest)(nil),  // 9: zuvaro.v1.CheckReferencesRequest
-	(*TransferTerms)(nil),           // 10: zuvaro.v1.TransferTerms
-	(*CheckReferencesResponse)(nil), // 11: zuvaro.v1.CheckReferencesResponse
-	(*UsedReference)(nil),           // 12: zuvaro.v1.UsedReference
-	(*GetReceiptsRequest)(nil),      // 13: zuvaro.v1.GetReceiptsRequest
-	(*GetReceiptsResponse)(nil),     // 14: zuvaro.v1.GetReceiptsResponse
-	(*OutcomeSubset)(nil),           // 15: zuvaro.v1.OutcomeSubset
-	(*GetTransferRequest)(nil),      // 16: zuvaro.v1.GetTransferRequest
-	(*GetTransferResponse)(nil),     // 17: zuvaro.v1.GetTransferResponse
-	(*ReadConsistency)(nil),         // 18: zuvaro.v1.ReadConsistency
-	(*Account)(nil),                 // 19: zuvaro.v1.Account
-	(*GetAccountRequest)(nil),       // 20: zuvaro.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 21: zuvaro.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),      // 22: zuvaro.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),     // 23: zuvaro.v1.GetAccountsResponse
-	(*AccountsProof)(nil),           // 24: zuvaro.v1.AccountsProof
-	(*AccountRange)(nil),            // 25: zuvaro.v1.AccountRange
-	(*AccountDetails)(nil),          // 26: zuvaro.v1.AccountDetails
-	(*LookUpAccountsRequest)(nil),   // 27: zuvaro.v1.LookUpAccountsRequest
-	(*LookUpAccountsResponse)(nil),  // 28: zuvaro.v1.LookUpAccountsResponse
-	(*ListAccountsRequest)(nil),     // 29: zuvaro.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),    // 30: zuvaro.v1.ListAccountsResponse
-	(*ListAssetsRequest)(nil),       // 31: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),      // 32: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                   // 33: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),        // 34: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),       // 35: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                    // 36: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),          // 37: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                   // 38: zuvaro.v1.Error
-	(*Position)(nil),                // 39: zuvaro.v1.Position
-	(*OutcomeProof)(nil),            // 40: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),             // 41: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                // 42: zuvaro.v1.Transfer
+	(*SubmitBatchesRequest)(nil),     // 0: zuvaro.v1.SubmitBatchesRequest
+	(*SubmitBatchesResponse)(nil),    // 1: zuvaro.v1.SubmitBatchesResponse
+	(*FirmWindow)(nil),               // 2: zuvaro.v1.FirmWindow
+	(*BatchResult)(nil),              // 3: zuvaro.v1.BatchResult
+	(*BatchOutcomes)(nil),            // 4: zuvaro.v1.BatchOutcomes
+	(*FirstOutcome)(nil),             // 5: zuvaro.v1.FirstOutcome
+	(*SubmitBatchRequest)(nil),       // 6: zuvaro.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),      // 7: zuvaro.v1.SubmitBatchResponse
+	(*RowResult)(nil),                // 8: zuvaro.v1.RowResult
+	(*CheckReferencesRequest)(nil),   // 9: zuvaro.v1.CheckReferencesRequest
+	(*TransferTerms)(nil),            // 10: zuvaro.v1.TransferTerms
+	(*CheckReferencesResponse)(nil),  // 11: zuvaro.v1.CheckReferencesResponse
+	(*UsedReference)(nil),            // 12: zuvaro.v1.UsedReference
+	(*GetReceiptsRequest)(nil),       // 13: zuvaro.v1.GetReceiptsRequest
+	(*GetReceiptsResponse)(nil),      // 14: zuvaro.v1.GetReceiptsResponse
+	(*OutcomeSubset)(nil),            // 15: zuvaro.v1.OutcomeSubset
+	(*GetTransferRequest)(nil),       // 16: zuvaro.v1.GetTransferRequest
+	(*GetTransferResponse)(nil),      // 17: zuvaro.v1.GetTransferResponse
+	(*ReadConsistency)(nil),          // 18: zuvaro.v1.ReadConsistency
+	(*Account)(nil),                  // 19: zuvaro.v1.Account
+	(*GetAccountRequest)(nil),        // 20: zuvaro.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 21: zuvaro.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),       // 22: zuvaro.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),      // 23: zuvaro.v1.GetAccountsResponse
+	(*AccountsProof)(nil),            // 24: zuvaro.v1.AccountsProof
+	(*AccountRange)(nil),             // 25: zuvaro.v1.AccountRange
+	(*AccountDetails)(nil),           // 26: zuvaro.v1.AccountDetails
+	(*LookUpAccountsRequest)(nil),    // 27: zuvaro.v1.LookUpAccountsRequest
+	(*LookUpAccountsResponse)(nil),   // 28: zuvaro.v1.LookUpAccountsResponse
+	(*ListAccountsRequest)(nil),      // 29: zuvaro.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),     // 30: zuvaro.v1.ListAccountsResponse
+	(*ListAssetsRequest)(nil),        // 31: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),       // 32: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                    // 33: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),         // 34: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),        // 35: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                     // 36: zuvaro.v1.Firm
+	nil,                              // 37: zuvaro.v1.OutcomeSubset.PayloadsEntry
+	(*ConfirmedBlock)(nil),           // 38: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                    // 39: zuvaro.v1.Error
+	(*Position)(nil),                 // 40: zuvaro.v1.Position
+	(*OutcomeProof)(nil),             // 41: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),              // 42: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                 // 43: zuvaro.v1.Transfer
+	(*FindEndsRequest)(nil),          // 44: zuvaro.v1.FindEndsRequest
+	(*ListInstructionsRequest)(nil),  // 45: zuvaro.v1.ListInstructionsRequest
+	(*ListMandatesRequest)(nil),      // 46: zuvaro.v1.ListMandatesRequest
+	(*FindEndsResponse)(nil),         // 47: zuvaro.v1.FindEndsResponse
+	(*ListInstructionsResponse)(nil), // 48: zuvaro.v1.ListInstructionsResponse
+	(*ListMandatesResponse)(nil),     // 49: zuvaro.v1.ListMandatesResponse
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	37, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	38, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	3,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
 	2,  // 2: zuvaro.v1.SubmitBatchesResponse.windows:type_name -> zuvaro.v1.FirmWindow
 	4,  // 3: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	38, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	39, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
 	5,  // 5: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	39, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	39, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	40, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	40, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	40, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	41, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
 	8,  // 9: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	37, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	38, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	3,  // 11: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	39, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	40, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
 	10, // 13: zuvaro.v1.CheckReferencesRequest.transfers:type_name -> zuvaro.v1.TransferTerms
-	41, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	42, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
 	12, // 15: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	39, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	39, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	37, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	40, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	40, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	40, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	38, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	41, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
 	15, // 20: zuvaro.v1.GetReceiptsResponse.subsets:type_name -> zuvaro.v1.OutcomeSubset
-	37, // 21: zuvaro.v1.OutcomeSubset.block:type_name -> zuvaro.v1.ConfirmedBlock
-	39, // 22: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	42, // 23: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	37, // 24: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	40, // 25: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
-	18, // 26: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	19, // 27: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
-	18, // 28: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	19, // 29: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
-	24, // 30: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
-	25, // 31: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
-	26, // 32: zuvaro.v1.LookUpAccountsResponse.accounts:type_name -> zuvaro.v1.AccountDetails
-	26, // 33: zuvaro.v1.ListAccountsResponse.accounts:type_name -> zuvaro.v1.AccountDetails
-	33, // 34: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	36, // 35: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 36: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	6,  // 37: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	9,  // 38: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	13, // 39: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	16, // 40: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	20, // 41: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	22, // 42: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	27, // 43: zuvaro.v1.LedgerService.LookUpAccounts:input_type -> zuvaro.v1.LookUpAccountsRequest
-	29, // 44: zuvaro.v1.LedgerService.ListAccounts:input_type -> zuvaro.v1.ListAccountsRequest
-	31, // 45: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	34, // 46: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 47: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	7,  // 48: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	11, // 49: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	14, // 50: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	17, // 51: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	21, // 52: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	23, // 53: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	28, // 54: zuvaro.v1.LedgerService.LookUpAccounts:output_type -> zuvaro.v1.LookUpAccountsResponse
-	30, // 55: zuvaro.v1.LedgerService.ListAccounts:output_type -> zuvaro.v1.ListAccountsResponse
-	32, // 56: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	35, // 57: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	47, // [47:58] is the sub-list for method output_type
-	36, // [36:47] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	38, // 21: zuvaro.v1.OutcomeSubset.block:type_name -> zuvaro.v1.ConfirmedBlock
+	37, // 22: zuvaro.v1.OutcomeSubset.payloads:type_name -> zuvaro.v1.OutcomeSubset.PayloadsEntry
+	40, // 23: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	43, // 24: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	38, // 25: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	41, // 26: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	43, // 27: zuvaro.v1.GetTransferResponse.legs:type_name -> zuvaro.v1.Transfer
+	15, // 28: zuvaro.v1.GetTransferResponse.leg_proofs:type_name -> zuvaro.v1.OutcomeSubset
+	18, // 29: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	19, // 30: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
+	18, // 31: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	19, // 32: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
+	24, // 33: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
+	25, // 34: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
+	26, // 35: zuvaro.v1.LookUpAccountsResponse.accounts:type_name -> zuvaro.v1.AccountDetails
+	26, // 36: zuvaro.v1.ListAccountsResponse.accounts:type_name -> zuvaro.v1.AccountDetails
+	33, // 37: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	36, // 38: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 39: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	6,  // 40: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	9,  // 41: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	13, // 42: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	16, // 43: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	44, // 44: zuvaro.v1.LedgerService.FindEnds:input_type -> zuvaro.v1.FindEndsRequest
+	45, // 45: zuvaro.v1.LedgerService.ListInstructions:input_type -> zuvaro.v1.ListInstructionsRequest
+	46, // 46: zuvaro.v1.LedgerService.ListMandates:input_type -> zuvaro.v1.ListMandatesRequest
+	20, // 47: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	22, // 48: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	27, // 49: zuvaro.v1.LedgerService.LookUpAccounts:input_type -> zuvaro.v1.LookUpAccountsRequest
+	29, // 50: zuvaro.v1.LedgerService.ListAccounts:input_type -> zuvaro.v1.ListAccountsRequest
+	31, // 51: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	34, // 52: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 53: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	7,  // 54: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	11, // 55: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	14, // 56: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	17, // 57: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	47, // 58: zuvaro.v1.LedgerService.FindEnds:output_type -> zuvaro.v1.FindEndsResponse
+	48, // 59: zuvaro.v1.LedgerService.ListInstructions:output_type -> zuvaro.v1.ListInstructionsResponse
+	49, // 60: zuvaro.v1.LedgerService.ListMandates:output_type -> zuvaro.v1.ListMandatesResponse
+	21, // 61: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	23, // 62: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	28, // 63: zuvaro.v1.LedgerService.LookUpAccounts:output_type -> zuvaro.v1.LookUpAccountsResponse
+	30, // 64: zuvaro.v1.LedgerService.ListAccounts:output_type -> zuvaro.v1.ListAccountsResponse
+	32, // 65: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	35, // 66: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	53, // [53:67] is the sub-list for method output_type
+	39, // [39:53] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -2824,6 +2935,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 		return
 	}
 	file_zuvaro_v1_common_proto_init()
+	file_zuvaro_v1_instruction_proto_init()
 	file_zuvaro_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2831,7 +2943,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FeedSelection int32
+
+const (
+	// The settled debits and credits of the firm's accounts.
+	FeedSelection_FEED_SELECTION_UNSPECIFIED FeedSelection = 0
+	// Also the entries of waiting rows, and of instructions that have ended without settlement.
+	FeedSelection_FEED_SELECTION_ALL FeedSelection = 1
+	// No entries, but the end of each waiting or pending reference of the firm. A key with any role may read these.
+	FeedSelection_FEED_SELECTION_ENDS FeedSelection = 2
+)
+
+// Enum value maps for FeedSelection.
+var (
+	FeedSelection_name = map[int32]string{
+		0: "FEED_SELECTION_UNSPECIFIED",
+		1: "FEED_SELECTION_ALL",
+		2: "FEED_SELECTION_ENDS",
+	}
+	FeedSelection_value = map[string]int32{
+		"FEED_SELECTION_UNSPECIFIED": 0,
+		"FEED_SELECTION_ALL":         1,
+		"FEED_SELECTION_ENDS":        2,
+	}
+)
+
+func (x FeedSelection) Enum() *FeedSelection {
+	p := new(FeedSelection)
+	*p = x
+	return p
+}
+
+func (x FeedSelection) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedSelection) Descriptor() protoreflect.EnumDescriptor {
+	return file_zuvaro_v1_query_proto_enumTypes[0].Descriptor()
+}
+
+func (FeedSelection) Type() protoreflect.EnumType {
+	return &file_zuvaro_v1_query_proto_enumTypes[0]
+}
+
+func (x FeedSelection) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedSelection.Descriptor instead.
+func (FeedSelection) EnumDescriptor() ([]byte, []int) {
+	return file_zuvaro_v1_query_proto_rawDescGZIP(), []int{0}
+}
+
 // Entry is one change of a balance. A transfer has a debit entry and a credit entry at one position.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -36,13 +88,19 @@ type Entry struct {
 	Asset            string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
 	// The decimal places of the asset.
 	Decimals uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	// Unset for a mint, a burn and a bond.
+	// Unset for a mint, a burn, a bond and a position of a cycle.
 	CounterpartyAccount *uint64 `protobuf:"varint,9,opt,name=counterparty_account,json=counterpartyAccount,proto3,oneof" json:"counterparty_account,omitempty"`
 	// The name of the firm that owns the reference.
 	Firm      string `protobuf:"bytes,10,opt,name=firm,proto3" json:"firm,omitempty"`
 	Reference string `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The unsigned amount as a decimal, such as "12.50".
 	AmountDecimal string `protobuf:"bytes,12,opt,name=amount_decimal,json=amountDecimal,proto3" json:"amount_decimal,omitempty"`
+	// "settled", except in a feed with FEED_SELECTION_ALL. An entry with another status has changed no balance.
+	Status string `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
+	// The optional fields of the row, or empty. The hash is in hexadecimal.
+	EndToEndId    string `protobuf:"bytes,14,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	MessageHash   string `protobuf:"bytes,15,opt,name=message_hash,json=messageHash,proto3" json:"message_hash,omitempty"`
+	TradeId       string `protobuf:"bytes,16,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +215,34 @@ func (x *Entry) GetReference() string {
 func (x *Entry) GetAmountDecimal() string {
 	if x != nil {
 		return x.AmountDecimal
+	}
+	return ""
+}
+
+func (x *Entry) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *Entry) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *Entry) GetMessageHash() string {
+	if x != nil {
+		return x.MessageHash
+	}
+	return ""
+}
+
+func (x *Entry) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
 	}
 	return ""
 }
@@ -537,7 +623,8 @@ type ReadFeedRequest struct {
 	// Adds blocks and proofs.
 	IncludeProofs bool `protobuf:"varint,5,opt,name=include_proofs,json=includeProofs,proto3" json:"include_proofs,omitempty"`
 	// Returns feed_blocks and firm_names in place of entries, blocks and proofs.
-	IsCompact     bool `protobuf:"varint,6,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
+	IsCompact     bool          `protobuf:"varint,6,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
+	Selection     FeedSelection `protobuf:"varint,7,opt,name=selection,proto3,enum=zuvaro.v1.FeedSelection" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +701,13 @@ func (x *ReadFeedRequest) GetIsCompact() bool {
 	return false
 }
 
+func (x *ReadFeedRequest) GetSelection() FeedSelection {
+	if x != nil {
+		return x.Selection
+	}
+	return FeedSelection_FEED_SELECTION_UNSPECIFIED
+}
+
 type ReadFeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending position, a debit before its credit. A page never ends inside a position.
@@ -628,7 +722,9 @@ type ReadFeedResponse struct {
 	// In ascending height. Each has at least one outcome.
 	FeedBlocks []*FeedBlock `protobuf:"bytes,6,rep,name=feed_blocks,json=feedBlocks,proto3" json:"feed_blocks,omitempty"`
 	// The names of the firms by id, up to the highest one that owns a reference in feed_blocks.
-	FirmNames     []string `protobuf:"bytes,7,rep,name=firm_names,json=firmNames,proto3" json:"firm_names,omitempty"`
+	FirmNames []string `protobuf:"bytes,7,rep,name=firm_names,json=firmNames,proto3" json:"firm_names,omitempty"`
+	// Replaces entries with FEED_SELECTION_ENDS. In ascending position.
+	Ends          []*Transfer `protobuf:"bytes,8,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +808,13 @@ func (x *ReadFeedResponse) GetFirmNames() []string {
 	return nil
 }
 
+func (x *ReadFeedResponse) GetEnds() []*Transfer {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 // FeedBlock has the outcomes of one block that have entries of the firm, with one proof for all.
 type FeedBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -720,7 +823,7 @@ type FeedBlock struct {
 	Indexes []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// For each index, the encoded outcome.
 	Outcomes [][]byte `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// For each index, one byte: 1 if the debited account is the firm's, 2 if the credited one is, 3 if both are.
+	// For each index, one byte: 1 if the debited account is the firm's, 2 if the credited one is, 3 if both are; 0 for an end.
 	Sides []byte `protobuf:"bytes,4,opt,name=sides,proto3" json:"sides,omitempty"`
 	// The joint Merkle proof: for each level from the leaves up, in ascending order, the 32 bytes of
 	// each sibling that the outcomes do not determine.
@@ -798,7 +901,7 @@ var File_zuvaro_v1_query_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15zuvaro/v1/query.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\x1a\x16zuvaro/v1/ledger.proto\"\xab\x03\n" +
+	"\x15zuvaro/v1/query.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\x1a\x16zuvaro/v1/ledger.proto\"\xa4\x04\n" +
 	"\x05Entry\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x18\n" +
@@ -812,7 +915,12 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\x04firm\x18\n" +
 	" \x01(\tR\x04firm\x12\x1c\n" +
 	"\treference\x18\v \x01(\tR\treference\x12%\n" +
-	"\x0eamount_decimal\x18\f \x01(\tR\ramountDecimalB\x17\n" +
+	"\x0eamount_decimal\x18\f \x01(\tR\ramountDecimal\x12\x16\n" +
+	"\x06status\x18\r \x01(\tR\x06status\x12!\n" +
+	"\rend_to_end_id\x18\x0e \x01(\tR\n" +
+	"endToEndId\x12!\n" +
+	"\fmessage_hash\x18\x0f \x01(\tR\vmessageHash\x12\x19\n" +
+	"\btrade_id\x18\x10 \x01(\tR\atradeIdB\x17\n" +
 	"\x15_counterparty_account\"`\n" +
 	"\x11GetBalanceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -842,7 +950,7 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x10.zuvaro.v1.EntryR\aentries\x12;\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2\x1a.zuvaro.v1.StatementCursorR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"\xcd\x01\n" +
+	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"\x85\x02\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\x06cursor\x12\x1b\n" +
@@ -850,7 +958,8 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12%\n" +
 	"\x0einclude_proofs\x18\x05 \x01(\bR\rincludeProofs\x12\x1d\n" +
 	"\n" +
-	"is_compact\x18\x06 \x01(\bR\tisCompact\"\xcd\x02\n" +
+	"is_compact\x18\x06 \x01(\bR\tisCompact\x126\n" +
+	"\tselection\x18\a \x01(\x0e2\x18.zuvaro.v1.FeedSelectionR\tselection\"\xf6\x02\n" +
 	"\x10ReadFeedResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.zuvaro.v1.EntryR\aentries\x124\n" +
 	"\vnext_cursor\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\n" +
@@ -862,13 +971,18 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\vfeed_blocks\x18\x06 \x03(\v2\x14.zuvaro.v1.FeedBlockR\n" +
 	"feedBlocks\x12\x1d\n" +
 	"\n" +
-	"firm_names\x18\a \x03(\tR\tfirmNames\"\x9e\x01\n" +
+	"firm_names\x18\a \x03(\tR\tfirmNames\x12'\n" +
+	"\x04ends\x18\b \x03(\v2\x13.zuvaro.v1.TransferR\x04ends\"\x9e\x01\n" +
 	"\tFeedBlock\x12/\n" +
 	"\x05block\x18\x01 \x01(\v2\x19.zuvaro.v1.ConfirmedBlockR\x05block\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x1a\n" +
 	"\boutcomes\x18\x03 \x03(\fR\boutcomes\x12\x14\n" +
 	"\x05sides\x18\x04 \x01(\fR\x05sides\x12\x14\n" +
-	"\x05proof\x18\x05 \x01(\fR\x05proof2\xef\x01\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof*`\n" +
+	"\rFeedSelection\x12\x1e\n" +
+	"\x1aFEED_SELECTION_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12FEED_SELECTION_ALL\x10\x01\x12\x17\n" +
+	"\x13FEED_SELECTION_ENDS\x10\x022\xef\x01\n" +
 	"\fQueryService\x12I\n" +
 	"\n" +
 	"GetBalance\x12\x1c.zuvaro.v1.GetBalanceRequest\x1a\x1d.zuvaro.v1.GetBalanceResponse\x12O\n" +
@@ -887,52 +1001,57 @@ func file_zuvaro_v1_query_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_query_proto_rawDescData
 }
 
+var file_zuvaro_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_zuvaro_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zuvaro_v1_query_proto_goTypes = []any{
-	(*Entry)(nil),                // 0: zuvaro.v1.Entry
-	(*GetBalanceRequest)(nil),    // 1: zuvaro.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),   // 2: zuvaro.v1.GetBalanceResponse
-	(*GetStatementRequest)(nil),  // 3: zuvaro.v1.GetStatementRequest
-	(*StatementCursor)(nil),      // 4: zuvaro.v1.StatementCursor
-	(*GetStatementResponse)(nil), // 5: zuvaro.v1.GetStatementResponse
-	(*ReadFeedRequest)(nil),      // 6: zuvaro.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),     // 7: zuvaro.v1.ReadFeedResponse
-	(*FeedBlock)(nil),            // 8: zuvaro.v1.FeedBlock
-	(*Position)(nil),             // 9: zuvaro.v1.Position
-	(*Account)(nil),              // 10: zuvaro.v1.Account
-	(*HeightRange)(nil),          // 11: zuvaro.v1.HeightRange
-	(*ConfirmedBlock)(nil),       // 12: zuvaro.v1.ConfirmedBlock
-	(*OutcomeProof)(nil),         // 13: zuvaro.v1.OutcomeProof
+	(FeedSelection)(0),           // 0: zuvaro.v1.FeedSelection
+	(*Entry)(nil),                // 1: zuvaro.v1.Entry
+	(*GetBalanceRequest)(nil),    // 2: zuvaro.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),   // 3: zuvaro.v1.GetBalanceResponse
+	(*GetStatementRequest)(nil),  // 4: zuvaro.v1.GetStatementRequest
+	(*StatementCursor)(nil),      // 5: zuvaro.v1.StatementCursor
+	(*GetStatementResponse)(nil), // 6: zuvaro.v1.GetStatementResponse
+	(*ReadFeedRequest)(nil),      // 7: zuvaro.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),     // 8: zuvaro.v1.ReadFeedResponse
+	(*FeedBlock)(nil),            // 9: zuvaro.v1.FeedBlock
+	(*Position)(nil),             // 10: zuvaro.v1.Position
+	(*Account)(nil),              // 11: zuvaro.v1.Account
+	(*HeightRange)(nil),          // 12: zuvaro.v1.HeightRange
+	(*ConfirmedBlock)(nil),       // 13: zuvaro.v1.ConfirmedBlock
+	(*OutcomeProof)(nil),         // 14: zuvaro.v1.OutcomeProof
+	(*Transfer)(nil),             // 15: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_query_proto_depIdxs = []int32{
-	9,  // 0: zuvaro.v1.Entry.position:type_name -> zuvaro.v1.Position
-	10, // 1: zuvaro.v1.GetBalanceResponse.account:type_name -> zuvaro.v1.Account
-	4,  // 2: zuvaro.v1.GetStatementRequest.cursor:type_name -> zuvaro.v1.StatementCursor
-	11, // 3: zuvaro.v1.StatementCursor.range:type_name -> zuvaro.v1.HeightRange
-	9,  // 4: zuvaro.v1.StatementCursor.position:type_name -> zuvaro.v1.Position
-	11, // 5: zuvaro.v1.GetStatementResponse.range:type_name -> zuvaro.v1.HeightRange
-	10, // 6: zuvaro.v1.GetStatementResponse.opening:type_name -> zuvaro.v1.Account
-	10, // 7: zuvaro.v1.GetStatementResponse.closing:type_name -> zuvaro.v1.Account
-	0,  // 8: zuvaro.v1.GetStatementResponse.entries:type_name -> zuvaro.v1.Entry
-	4,  // 9: zuvaro.v1.GetStatementResponse.next_cursor:type_name -> zuvaro.v1.StatementCursor
-	9,  // 10: zuvaro.v1.ReadFeedRequest.cursor:type_name -> zuvaro.v1.Position
-	0,  // 11: zuvaro.v1.ReadFeedResponse.entries:type_name -> zuvaro.v1.Entry
-	9,  // 12: zuvaro.v1.ReadFeedResponse.next_cursor:type_name -> zuvaro.v1.Position
-	12, // 13: zuvaro.v1.ReadFeedResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	13, // 14: zuvaro.v1.ReadFeedResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	8,  // 15: zuvaro.v1.ReadFeedResponse.feed_blocks:type_name -> zuvaro.v1.FeedBlock
-	12, // 16: zuvaro.v1.FeedBlock.block:type_name -> zuvaro.v1.ConfirmedBlock
-	1,  // 17: zuvaro.v1.QueryService.GetBalance:input_type -> zuvaro.v1.GetBalanceRequest
-	3,  // 18: zuvaro.v1.QueryService.GetStatement:input_type -> zuvaro.v1.GetStatementRequest
-	6,  // 19: zuvaro.v1.QueryService.ReadFeed:input_type -> zuvaro.v1.ReadFeedRequest
-	2,  // 20: zuvaro.v1.QueryService.GetBalance:output_type -> zuvaro.v1.GetBalanceResponse
-	5,  // 21: zuvaro.v1.QueryService.GetStatement:output_type -> zuvaro.v1.GetStatementResponse
-	7,  // 22: zuvaro.v1.QueryService.ReadFeed:output_type -> zuvaro.v1.ReadFeedResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 0: zuvaro.v1.Entry.position:type_name -> zuvaro.v1.Position
+	11, // 1: zuvaro.v1.GetBalanceResponse.account:type_name -> zuvaro.v1.Account
+	5,  // 2: zuvaro.v1.GetStatementRequest.cursor:type_name -> zuvaro.v1.StatementCursor
+	12, // 3: zuvaro.v1.StatementCursor.range:type_name -> zuvaro.v1.HeightRange
+	10, // 4: zuvaro.v1.StatementCursor.position:type_name -> zuvaro.v1.Position
+	12, // 5: zuvaro.v1.GetStatementResponse.range:type_name -> zuvaro.v1.HeightRange
+	11, // 6: zuvaro.v1.GetStatementResponse.opening:type_name -> zuvaro.v1.Account
+	11, // 7: zuvaro.v1.GetStatementResponse.closing:type_name -> zuvaro.v1.Account
+	1,  // 8: zuvaro.v1.GetStatementResponse.entries:type_name -> zuvaro.v1.Entry
+	5,  // 9: zuvaro.v1.GetStatementResponse.next_cursor:type_name -> zuvaro.v1.StatementCursor
+	10, // 10: zuvaro.v1.ReadFeedRequest.cursor:type_name -> zuvaro.v1.Position
+	0,  // 11: zuvaro.v1.ReadFeedRequest.selection:type_name -> zuvaro.v1.FeedSelection
+	1,  // 12: zuvaro.v1.ReadFeedResponse.entries:type_name -> zuvaro.v1.Entry
+	10, // 13: zuvaro.v1.ReadFeedResponse.next_cursor:type_name -> zuvaro.v1.Position
+	13, // 14: zuvaro.v1.ReadFeedResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	14, // 15: zuvaro.v1.ReadFeedResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	9,  // 16: zuvaro.v1.ReadFeedResponse.feed_blocks:type_name -> zuvaro.v1.FeedBlock
+	15, // 17: zuvaro.v1.ReadFeedResponse.ends:type_name -> zuvaro.v1.Transfer
+	13, // 18: zuvaro.v1.FeedBlock.block:type_name -> zuvaro.v1.ConfirmedBlock
+	2,  // 19: zuvaro.v1.QueryService.GetBalance:input_type -> zuvaro.v1.GetBalanceRequest
+	4,  // 20: zuvaro.v1.QueryService.GetStatement:input_type -> zuvaro.v1.GetStatementRequest
+	7,  // 21: zuvaro.v1.QueryService.ReadFeed:input_type -> zuvaro.v1.ReadFeedRequest
+	3,  // 22: zuvaro.v1.QueryService.GetBalance:output_type -> zuvaro.v1.GetBalanceResponse
+	6,  // 23: zuvaro.v1.QueryService.GetStatement:output_type -> zuvaro.v1.GetStatementResponse
+	8,  // 24: zuvaro.v1.QueryService.ReadFeed:output_type -> zuvaro.v1.ReadFeedResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_query_proto_init() }
@@ -948,13 +1067,14 @@ func file_zuvaro_v1_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_query_proto_rawDesc), len(file_zuvaro_v1_query_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_zuvaro_v1_query_proto_goTypes,
 		DependencyIndexes: file_zuvaro_v1_query_proto_depIdxs,
+		EnumInfos:         file_zuvaro_v1_query_proto_enumTypes,
 		MessageInfos:      file_zuvaro_v1_query_proto_msgTypes,
 	}.Build()
 	File_zuvaro_v1_query_proto = out.File

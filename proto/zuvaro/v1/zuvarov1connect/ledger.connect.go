@@ -48,6 +48,14 @@ const (
 	// LedgerServiceGetTransferProcedure is the fully-qualified name of the LedgerService's GetTransfer
 	// RPC.
 	LedgerServiceGetTransferProcedure = "/zuvaro.v1.LedgerService/GetTransfer"
+	// LedgerServiceFindEndsProcedure is the fully-qualified name of the LedgerService's FindEnds RPC.
+	LedgerServiceFindEndsProcedure = "/zuvaro.v1.LedgerService/FindEnds"
+	// LedgerServiceListInstructionsProcedure is the fully-qualified name of the LedgerService's
+	// ListInstructions RPC.
+	LedgerServiceListInstructionsProcedure = "/zuvaro.v1.LedgerService/ListInstructions"
+	// LedgerServiceListMandatesProcedure is the fully-qualified name of the LedgerService's
+	// ListMandates RPC.
+	LedgerServiceListMandatesProcedure = "/zuvaro.v1.LedgerService/ListMandates"
 	// LedgerServiceGetAccountProcedure is the fully-qualified name of the LedgerService's GetAccount
 	// RPC.
 	LedgerServiceGetAccountProcedure = "/zuvaro.v1.LedgerService/GetAccount"
@@ -84,6 +92,13 @@ type LedgerServiceClient interface {
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error)
 	// GetTransfer returns one transfer with its proof. It requires a credential.
 	GetTransfer(context.Context, *connect.Request[v1.GetTransferRequest]) (*connect.Response[v1.GetTransferResponse], error)
+	// FindEnds reports which of a firm's waiting or pending references have ended, and where. It requires that firm's or
+	// an auditor's credential.
+	FindEnds(context.Context, *connect.Request[v1.FindEndsRequest]) (*connect.Response[v1.FindEndsResponse], error)
+	// ListInstructions returns one page of the instructions that the caller is party to.
+	ListInstructions(context.Context, *connect.Request[v1.ListInstructionsRequest]) (*connect.Response[v1.ListInstructionsResponse], error)
+	// ListMandates requires the firm's or an auditor's credential.
+	ListMandates(context.Context, *connect.Request[v1.ListMandatesRequest]) (*connect.Response[v1.ListMandatesResponse], error)
 	// GetAccount returns one account. It requires the owner's or an auditor's credential.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetAccounts returns many accounts, all at one height. It requires a credential.
@@ -139,6 +154,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetTransfer")),
 			connect.WithClientOptions(opts...),
 		),
+		findEnds: connect.NewClient[v1.FindEndsRequest, v1.FindEndsResponse](
+			httpClient,
+			baseURL+LedgerServiceFindEndsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("FindEnds")),
+			connect.WithClientOptions(opts...),
+		),
+		listInstructions: connect.NewClient[v1.ListInstructionsRequest, v1.ListInstructionsResponse](
+			httpClient,
+			baseURL+LedgerServiceListInstructionsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListInstructions")),
+			connect.WithClientOptions(opts...),
+		),
+		listMandates: connect.NewClient[v1.ListMandatesRequest, v1.ListMandatesResponse](
+			httpClient,
+			baseURL+LedgerServiceListMandatesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListMandates")),
+			connect.WithClientOptions(opts...),
+		),
 		getAccount: connect.NewClient[v1.GetAccountRequest, v1.GetAccountResponse](
 			httpClient,
 			baseURL+LedgerServiceGetAccountProcedure,
@@ -180,17 +213,20 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	submitBatches   *connect.Client[v1.SubmitBatchesRequest, v1.SubmitBatchesResponse]
-	submitBatch     *connect.Client[v1.SubmitBatchRequest, v1.SubmitBatchResponse]
-	checkReferences *connect.Client[v1.CheckReferencesRequest, v1.CheckReferencesResponse]
-	getReceipts     *connect.Client[v1.GetReceiptsRequest, v1.GetReceiptsResponse]
-	getTransfer     *connect.Client[v1.GetTransferRequest, v1.GetTransferResponse]
-	getAccount      *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
-	getAccounts     *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
-	lookUpAccounts  *connect.Client[v1.LookUpAccountsRequest, v1.LookUpAccountsResponse]
-	listAccounts    *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	listAssets      *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
-	listFirms       *connect.Client[v1.ListFirmsRequest, v1.ListFirmsResponse]
+	submitBatches    *connect.Client[v1.SubmitBatchesRequest, v1.SubmitBatchesResponse]
+	submitBatch      *connect.Client[v1.SubmitBatchRequest, v1.SubmitBatchResponse]
+	checkReferences  *connect.Client[v1.CheckReferencesRequest, v1.CheckReferencesResponse]
+	getReceipts      *connect.Client[v1.GetReceiptsRequest, v1.GetReceiptsResponse]
+	getTransfer      *connect.Client[v1.GetTransferRequest, v1.GetTransferResponse]
+	findEnds         *connect.Client[v1.FindEndsRequest, v1.FindEndsResponse]
+	listInstructions *connect.Client[v1.ListInstructionsRequest, v1.ListInstructionsResponse]
+	listMandates     *connect.Client[v1.ListMandatesRequest, v1.ListMandatesResponse]
+	getAccount       *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	getAccounts      *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
+	lookUpAccounts   *connect.Client[v1.LookUpAccountsRequest, v1.LookUpAccountsResponse]
+	listAccounts     *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	listAssets       *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
+	listFirms        *connect.Client[v1.ListFirmsRequest, v1.ListFirmsResponse]
 }
 
 // SubmitBatches calls zuvaro.v1.LedgerService.SubmitBatches.
@@ -216,6 +252,21 @@ func (c *ledgerServiceClient) GetReceipts(ctx context.Context, req *connect.Requ
 // GetTransfer calls zuvaro.v1.LedgerService.GetTransfer.
 func (c *ledgerServiceClient) GetTransfer(ctx context.Context, req *connect.Request[v1.GetTransferRequest]) (*connect.Response[v1.GetTransferResponse], error) {
 	return c.getTransfer.CallUnary(ctx, req)
+}
+
+// FindEnds calls zuvaro.v1.LedgerService.FindEnds.
+func (c *ledgerServiceClient) FindEnds(ctx context.Context, req *connect.Request[v1.FindEndsRequest]) (*connect.Response[v1.FindEndsResponse], error) {
+	return c.findEnds.CallUnary(ctx, req)
+}
+
+// ListInstructions calls zuvaro.v1.LedgerService.ListInstructions.
+func (c *ledgerServiceClient) ListInstructions(ctx context.Context, req *connect.Request[v1.ListInstructionsRequest]) (*connect.Response[v1.ListInstructionsResponse], error) {
+	return c.listInstructions.CallUnary(ctx, req)
+}
+
+// ListMandates calls zuvaro.v1.LedgerService.ListMandates.
+func (c *ledgerServiceClient) ListMandates(ctx context.Context, req *connect.Request[v1.ListMandatesRequest]) (*connect.Response[v1.ListMandatesResponse], error) {
+	return c.listMandates.CallUnary(ctx, req)
 }
 
 // GetAccount calls zuvaro.v1.LedgerService.GetAccount.
@@ -265,6 +316,13 @@ type LedgerServiceHandler interface {
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error)
 	// GetTransfer returns one transfer with its proof. It requires a credential.
 	GetTransfer(context.Context, *connect.Request[v1.GetTransferRequest]) (*connect.Response[v1.GetTransferResponse], error)
+	// FindEnds reports which of a firm's waiting or pending references have ended, and where. It requires that firm's or
+	// an auditor's credential.
+	FindEnds(context.Context, *connect.Request[v1.FindEndsRequest]) (*connect.Response[v1.FindEndsResponse], error)
+	// ListInstructions returns one page of the instructions that the caller is party to.
+	ListInstructions(context.Context, *connect.Request[v1.ListInstructionsRequest]) (*connect.Response[v1.ListInstructionsResponse], error)
+	// ListMandates requires the firm's or an auditor's credential.
+	ListMandates(context.Context, *connect.Request[v1.ListMandatesRequest]) (*connect.Response[v1.ListMandatesResponse], error)
 	// GetAccount returns one account. It requires the owner's or an auditor's credential.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetAccounts returns many accounts, all at one height. It requires a credential.
@@ -316,6 +374,24 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetTransfer")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceFindEndsHandler := connect.NewUnaryHandler(
+		LedgerServiceFindEndsProcedure,
+		svc.FindEnds,
+		connect.WithSchema(ledgerServiceMethods.ByName("FindEnds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListInstructionsHandler := connect.NewUnaryHandler(
+		LedgerServiceListInstructionsProcedure,
+		svc.ListInstructions,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListInstructions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListMandatesHandler := connect.NewUnaryHandler(
+		LedgerServiceListMandatesProcedure,
+		svc.ListMandates,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListMandates")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetAccountHandler := connect.NewUnaryHandler(
 		LedgerServiceGetAccountProcedure,
 		svc.GetAccount,
@@ -364,6 +440,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetReceiptsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetTransferProcedure:
 			ledgerServiceGetTransferHandler.ServeHTTP(w, r)
+		case LedgerServiceFindEndsProcedure:
+			ledgerServiceFindEndsHandler.ServeHTTP(w, r)
+		case LedgerServiceListInstructionsProcedure:
+			ledgerServiceListInstructionsHandler.ServeHTTP(w, r)
+		case LedgerServiceListMandatesProcedure:
+			ledgerServiceListMandatesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountProcedure:
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountsProcedure:
@@ -403,6 +485,18 @@ func (UnimplementedLedgerServiceHandler) GetReceipts(context.Context, *connect.R
 
 func (UnimplementedLedgerServiceHandler) GetTransfer(context.Context, *connect.Request[v1.GetTransferRequest]) (*connect.Response[v1.GetTransferResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.GetTransfer is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) FindEnds(context.Context, *connect.Request[v1.FindEndsRequest]) (*connect.Response[v1.FindEndsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.FindEnds is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListInstructions(context.Context, *connect.Request[v1.ListInstructionsRequest]) (*connect.Response[v1.ListInstructionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.ListInstructions is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListMandates(context.Context, *connect.Request[v1.ListMandatesRequest]) (*connect.Response[v1.ListMandatesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.ListMandates is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {

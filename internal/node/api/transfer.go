@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// GetTransfer implements zuvarov1connect.LedgerServiceHandler.
+func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest],
+) (*connect.Response[zuvarov1.GetTransferResponse], error) {
+	message := request.Msg
+	caller, err := s.requireCaller(ctx, request.Header())
+	if err != nil {
+		return nil, err
+	}
+	position, err := s.locateTransfer(ctx, caller, message)
+	if err != nil {
+		return nil, err
+	}
+	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height, position.Index)
+	if err == nil {
+		err = checkOutcomeIndex(block, position.Index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	outcome := proveOutcome(block, position.Index)
+	isReadable := s.canReadOutcome(caller, block, position.Index, &outcome.Outcome)
+	if !isReadable && message.Position != nil {
+		return nil, newNoPartyError(block, position.Index)
+	}
+	var legs []uint32
+	if !isReadable || message.IncludeLegs {
+		if block, legs, err = s.readLegs(ctx, caller, outcome); err != nil {
+			return nil, err
+		}
+	}
+	if !isReadable {
+		if outcome = s.selectPartyOutcome(caller, block, outcome, legs); outcome == nil {
+			return nil, newReferenceDenial(message)
+		}
+	}
+	response := &zuvarov1.GetTransferResponse{Transfer: s.convertOutcome(&outcome.Outcome, outcome.position), Block: confirmed.toMessage(), Proof: outcome.toMessage()}
+	if message.IncludeReceiptFile {
+		response.ReceiptFile = s.encodeReceiptFile(confirmed, outcome)
+	}
+	if message.IncludeLegs && len(legs) > 0 {
+		var outcomes []types.Outcome
+		response.LegProofs, outcomes = proveSubset(block, confirmed, legs)
+		for offset, index := range legs {
+			response.Legs = append(response.Legs, s.convertOutcome(&outcomes[offset], types.Position{Height: position.Height, Index: index}))
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) convertOutcome(outcome *types.Outcome, position types.Position) *zuvarov1.Transfer {
+	transfer, fields := &outcome.Transfer, outcome.Transfer.Options.GetFields()
+	message := &zuvarov1.Transfer{
+		Position: convertPosition(position), Kind: outcome.Kind.String(), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
+		DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Status: outcome.GetReportedStatus().String(),
+		Amount: uint64(transfer.Amount), AmountMinorUnits: uint64(transfer.Amount), Asset: transfer.Asset.GetCode(), Decimals: uint32(transfer.Asset.GetDecimals()),
+		EndToEndId: fields.EndToEndID, MessageHash: formatOptionalHash(fields.MessageHash), TradeId: fields.TradeID, DeadlineMs: int64(fields.Deadline),
+	}
+	if outcome.Action == nil {
+		message.AmountDecimal = transfer.Asset.FormatAmount(transfer.Amount)
+	}
+	return message
+}
+
+// newReferenceDenial is the same whether or not the firm has used the reference.
+func newReferenceDenial(request *zuvarov1.GetTransferRequest) error {
+	return newError(codePermissionDenied, "the caller is party to nothing under reference %q of firm %q; only that firm and auditors learn whether it is used",
+		request.Reference, request.Firm)
+}
+
+// locateTransfer returns the position that request names, or that of the latest outcome of its reference.
+func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {
+	if (request.Position != nil) == (request.Firm != "" || request.Reference != "") {
+		return types.Position{}, newError(codeInvalidRequest, "set either position, or firm and reference")
+	}
+	if request.Position != nil {
+		return parsePosition(request.Position)
+	}
+	firm, err := s.findFirm(request.Firm)
+	if err != nil {
+		return types.Position{}, err
+	}
+	first, err := s.locateFirstUse(ctx, firm, request.Reference)
+	if err == nil {
+		return s.locateLatestOutcome(ctx, first)
+	}
+	if refusal, isRefusal := errors.AsType[*apiError](err); isRefusal && (refusal.code == codeNotFound || refusal.code == codeReferenceUsed) && !caller.canReadReferences(firm) {
+		err = newReferenceDenial(request)
+	}
+	return first, err
+}
+
+func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, reference string) (types.Position, error) {
+	queries := []types.ReferenceQuery{{Reference: reference}}
+	uses, _, err := s.findReferencesUpTo(ctx, firm, queries, 0)
+	if err != nil {
+		return types.Position{}, err
+	}
+	if uses[0].Height != 0 {
+		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
+	}
+	file, isFileMissing := s.PredecessorFiles.GetFile(firm)
+	if file != nil {
+		if err := file.CheckUnused(queries[0]); err != nil {
+			return types.Position{}, newError(codeReferenceUsed, "this chain has no receipt, but reference %v", err)
+		}
+	}
+	// The reference is absent only if the node is current and its index has no gap.
+	if err := s.checkIndexesFirm(firm); err != nil {
+		return types.Position{}, err
+	}
+	height, err := s.waitUntilCurrent(ctx)
+	if err != nil {
+		return types.Position{}, err
+	}
+	uses, covered, err := s.findReferencesUpTo(ctx, firm, queries, height)
+	switch {
+	case err != nil:
+		return types.Position{}, err
+	case uses[0].Height != 0:
+		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
+	case isFileMissing:
+		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not on this chain, and this node lacks the firm's reference file of the earlier chain", reference)
+	case covered.First > 1:
+		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not in heights %d to %d, and this node has not indexed earlier ones",
+			reference, covered.First, covered.Last)
+	default:
+		return types.Position{}, newError(codeNotFound, "firm %q has not used reference %q up to height %d", s.getFirmName(firm), reference, covered.Last)
+	}
+}
