@@ -45,6 +45,8 @@ func hashAccounts(accounts []types.Account, salts []types.Salt) ([]types.Hash, e
 	for index := range accounts {
 		if balance := accounts[index].Balance; balance > types.MaxAmount {
 			return nil, fmt.Errorf("balance %d exceeds 2^63-1", balance)
+		} else if reserved := accounts[index].Reserved; reserved > balance {
+			return nil, fmt.Errorf("reserved amount %d exceeds the balance %d", reserved, balance)
 		}
 		accounts[index].PutLeaf(&preimages[2*index], &preimages[2*index+1], &salts[index])
 	}

@@ -101,6 +101,9 @@ func (c *LightClient) describeProofFile(file *ProofFile) Verdict {
 	if verdict.Result == Valid {
 		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: c.anchor.GetFirmName(receipt.Outcome.Firm)}
 		verdict.Outcome.Status = receipt.Outcome.GetReportedStatus()
+		if creditFirm := receipt.Outcome.Transfer.Options.GetFields().CreditFirm; creditFirm != nil {
+			verdict.Outcome.CreditFirmName = c.anchor.GetFirmName(*creditFirm)
+		}
 	}
 	return verdict
 }

@@ -22,14 +22,14 @@ type DoublePayment struct {
 	Payments []Payment `json:"payments"`
 }
 
-// Payment is a settled outcome that moved money.
+// Payment is a settled outcome that moved money, or the reference outcome of a settled trade, which has no Transfer.
 type Payment struct {
 	// File is set only in an AuditReport.
 	File     string            `json:"file,omitempty"`
 	Height   types.Height      `json:"height"`
 	Index    uint32            `json:"index"`
 	Kind     types.OutcomeKind `json:"kind"`
-	Transfer types.Transfer    `json:"transfer"`
+	Transfer types.Transfer    `json:"transfer,omitzero"`
 }
 
 // FurtherProof identifies the proof that decides whether two proofs are of one branch: a receipt of Height,
@@ -79,10 +79,10 @@ func newProvenOutcome(file *ProofFile, fileName string) *provenOutcome {
 }
 
 // isSameExecution reports whether one use of a reference can have produced both outcomes: the legs of a
-// pending group all carry the poster's reference, and the credits and debits of an action carry the action's.
+// post or cycle all carry the poster's reference, and the credits and debits of another action carry the action's.
 func (p *provenOutcome) isSameExecution(other *provenOutcome) bool {
 	getGroupStart := func(proven *provenOutcome) int64 {
-		if proven.outcome.Kind != types.TransferOutcome {
+		if proven.outcome.Kind != types.TransferOutcome && proven.outcome.GroupSize == 0 {
 			return -1 << 32
 		}
 		return int64(proven.position.Index) - int64(proven.outcome.GroupIndex)

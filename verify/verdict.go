@@ -84,6 +84,8 @@ type VerifiedOutcome struct {
 	Index uint32 `json:"index"`
 	// FirmName is empty for a firm that the trust anchor does not list.
 	FirmName string `json:"firm_name,omitempty"`
+	// CreditFirmName is that of the transfer's option credit_firm, likewise.
+	CreditFirmName string `json:"credit_firm_name,omitempty"`
 }
 
 // Verdict is the answer to an auditor.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -91,18 +92,25 @@ func (r *textReport) addBlock(block *VerifiedBlock) {
 	}
 }
 
-func (r *textReport) addFirm(name string, id types.FirmID) {
-	if name != "" {
-		r.addLine("Firm:\t%s (number %d)", name, id)
-	} else {
-		r.addLine("Firm:\tnumber %d", id)
+func describeFirm(name string, id types.FirmID) string {
+	if name == "" {
+		return fmt.Sprintf("number %d", id)
 	}
+	return fmt.Sprintf("%s (number %d)", name, id)
+}
+
+func describeAmount(amount types.Amount, asset types.Asset) string {
+	return asset.FormatAmount(amount) + " " + asset.GetCode()
 }
 
 func (r *textReport) addAccount(account *VerifiedAccount) {
 	r.addLine("Account:\t%d", account.ID)
-	r.addFirm(account.FirmName, account.Firm)
-	r.addLine("Balance:\t%s %s", account.Asset.FormatAmount(account.Balance), account.Asset.GetCode())
+	r.addLine("Firm:\t%s", describeFirm(account.FirmName, account.Firm))
+	r.addLine("Balance:\t%s", describeAmount(account.Balance, account.Asset))
+	if account.Reserved > 0 {
+		r.addLine("Reserved:\t%s", describeAmount(account.Reserved, account.Asset))
+		r.addLine("Available:\t%s", describeAmount(account.GetAvailable(), account.Asset))
+	}
 	if account.IsClosed {
 		r.addLine("State:\tclosed")
 	}
@@ -110,32 +118,70 @@ func (r *textReport) addAccount(account *VerifiedAccount) {
 
 // statusRemarks explain the statuses that are neither a payment nor a failure.
 var statusRemarks = map[types.Status]string{
-	types.StatusApplied:   " (an action, not a payment; any amount that it moved has a receipt of its own)",
-	types.StatusPending:   " (no money moved; the group's rows have receipts of their own once it ends)",
-	types.StatusApproved:  " (no money moved; the group's rows have receipts of their own once it ends)",
-	types.StatusWithdrawn: " (no money moved)",
-	types.StatusExpired:   " (no money moved)",
+	types.StatusApplied:    " (an action, not a payment; any amount that it moved has a receipt of its own)",
+	types.StatusPending:    " (no money moved; the instruction's legs have receipts of their own once it ends)",
+	types.StatusApproved:   " (no money moved; the instruction's legs have receipts of their own once it ends)",
+	types.StatusWaiting:    " (NOT settled: no money moved; the row has another receipt once it settles or ends unpaid)",
+	types.StatusQueueFull:  " (no money moved; the reference stays unused, so another attempt can settle)",
+	types.StatusSuperseded: " (these terms moved no money; the trade reference shows whether the counterparty's terms settled)",
+	types.StatusWithdrawn:  " (no money moved)",
+	types.StatusExpired:    " (no money moved)",
 }
 
 func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
 	r.addLine("Index:\t%d", outcome.Index)
 	r.addLine("Status:\t%s%s", outcome.Status, statusRemarks[outcome.Status])
-	r.addFirm(outcome.FirmName, outcome.Firm)
+	r.addLine("Firm:\t%s", describeFirm(outcome.FirmName, outcome.Firm))
 	r.addLine("Reference:\t%q", outcome.GetReference())
-	if outcome.Kind == types.ActionOutcome {
+	if outcome.Kind.HasAction() {
 		r.addLine("Action:\tSHA-256 %s", outcome.Action.Hash)
 	} else {
 		label, description := describeMovement(outcome.Kind, &outcome.Transfer)
 		r.addLine("%s:\t%s", label, description)
+		r.addOptions(outcome)
 	}
-	if outcome.GroupSize > 0 {
+	switch {
+	case outcome.GroupSize == 0:
+	case outcome.Kind == types.ReferenceOutcome:
+		r.addLine("Trade:\tthe amounts are in the receipts of its %d legs, from index %d", outcome.GroupSize, int64(outcome.Index)-int64(outcome.GroupIndex))
+	case outcome.Kind == types.CreditOutcome || outcome.Kind == types.DebitOutcome:
+		r.addLine("Cycle:\tposition %d of %d", int(outcome.GroupIndex)+1, outcome.GroupSize)
+	default:
 		r.addLine("Group:\trow %d of %d", int(outcome.GroupIndex)+1, outcome.GroupSize)
+	}
+}
+
+func (r *textReport) addOptions(outcome *VerifiedOutcome) {
+	fields := outcome.Transfer.Options.GetFields()
+	if fields.CreditFirm != nil {
+		r.addLine("Required payee:\t%s", describeFirm(outcome.CreditFirmName, *fields.CreditFirm))
+	}
+	if fields.Deadline != 0 {
+		r.addLine("Deadline:\t%s", formatTime(fields.Deadline))
+	}
+	var flagNames []string
+	for name, isSet := range map[string]bool{"net": fields.IsNet, "reserve": fields.Reserves, "wait": fields.CanWait} {
+		if isSet {
+			flagNames = append(flagNames, name)
+		}
+	}
+	if slices.Sort(flagNames); len(flagNames) > 0 {
+		r.addLine("Options:\t%s", strings.Join(flagNames, ", "))
+	}
+	if fields.TradeID != "" {
+		r.addLine("Trade id:\t%q", fields.TradeID)
+	}
+	if fields.EndToEndID != "" {
+		r.addLine("End-to-end id:\t%q", fields.EndToEndID)
+	}
+	if !fields.MessageHash.IsZero() {
+		r.addLine("Message hash:\t%s", fields.MessageHash)
 	}
 }
 
 // describeMovement returns the name of kind, which is not an action, and the amount with its accounts.
 func describeMovement(kind types.OutcomeKind, transfer *types.Transfer) (label, description string) {
-	amount := transfer.Asset.FormatAmount(transfer.Amount) + " " + transfer.Asset.GetCode()
+	amount := describeAmount(transfer.Amount, transfer.Asset)
 	switch kind {
 	case types.CreditOutcome:
 		return "Credit", fmt.Sprintf("%s to account %d", amount, transfer.Credit)
@@ -151,7 +197,10 @@ func (d *DoublePayment) describeReference() string {
 }
 
 func (p *Payment) describe() string {
-	_, description := describeMovement(p.Kind, &p.Transfer)
+	description := "a trade"
+	if p.Kind != types.ReferenceOutcome {
+		_, description = describeMovement(p.Kind, &p.Transfer)
+	}
 	return fmt.Sprintf("%s, at height %d, index %d", description, p.Height, p.Index)
 }
 

@@ -22,6 +22,7 @@ import { createAncestor, createAncestorLeaf } from "../verifier/history.js";
 import { formatJson } from "../verifier/json.js";
 import { computeJointRoot, computeMerkleRoot } from "../verifier/merkle.js";
 import {
+  hasAction,
   OUTCOME_KINDS,
   OUTCOME_STATUSES,
   type Account,
@@ -44,7 +45,7 @@ import { deriveHash, getElement, type Random } from "./random.js";
 const EPOCH_LENGTH = 6;
 const GENESIS_TIME = 1_800_000_000_000n;
 const ZERO_HASH = "0".repeat(64);
-const DECIMAL_STRING_MEMBERS = /"(bond|account_allowance|debit_account|credit_account|amount|id|balance)":(\d+)/g;
+const DECIMAL_STRING_MEMBERS = /"(bond|account_allowance|debit_account|credit_account|amount|id|balance|reserved)":(\d+)/g;
 const { G2, fields, shortSignatures } = bls12_381;
 
 const secretKeys = new Map<string, bigint>();
@@ -350,14 +351,14 @@ export class Forger {
       end_to_end_id: drawField("é".repeat(70), "", "x".repeat(141), "a\u0085"),
       message_hash: drawField(deriveHash("message"), ZERO_HASH),
       net: drawField(true, false),
-      trade_id: drawField("é".repeat(32), "", "x".repeat(65), "a\n"),
+      trade_id: drawField("é".repeat(26), "", "x".repeat(53), "a\n"),
     };
   }
 
   private drawLeaves(reference?: string): Leaves {
     const { random } = this;
     const drawAmount = () => random.drawElement([1n, 127n, 128n, 125_000n, 125_000n, (1n << 63n) - 1n, 0n, 1n << 63n]);
-    const kind = reference ? "transfer" : random.drawElement(OUTCOME_KINDS);
+    const kind = random.drawBoolean(reference ? 60 : 0) ? "transfer" : random.drawElement(OUTCOME_KINDS);
     const asset = random.drawElement(["USD/2", "JPY/0", "ABCDEFGHIJ12/18"]);
     const text =
       reference ??
@@ -379,10 +380,17 @@ export class Forger {
         firm,
         group_size: random.drawElement([0n, 0n, 2n, 17n, 255n, 256n, 4096n, reference ? 0n : 4097n]),
         group_index: random.drawElement([0n, 0n, 1n, 2n, 255n, 256n, 4095n, reference ? 0n : 4096n]),
-        transfer: kind === "action" ? undefined : transfer,
-        action: kind === "action" ? { reference: text, hash: deriveHash("action") } : undefined,
+        transfer: hasAction(kind) ? undefined : transfer,
+        action: hasAction(kind) ? { reference: text, hash: deriveHash("action") } : undefined,
       },
-      account: { id: transfer.debit_account, firm, asset, balance: drawAmount(), is_closed: random.drawBoolean(30) },
+      account: {
+        id: transfer.debit_account,
+        firm,
+        asset,
+        balance: drawAmount(),
+        is_closed: random.drawBoolean(30),
+        reserved: random.drawBoolean(40) ? drawAmount() : undefined,
+      },
       index: BigInt(random.drawInteger(4)),
       path: [hashBytes("00"), hashBytes("01")],
     };

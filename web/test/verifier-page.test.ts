@@ -73,6 +73,19 @@ void test("a receipt shows its transfer, and a failure is not shown as settled",
   assert.doesNotMatch(await waitForResult("Untrusted"), /USD/);
 });
 
+void test("a waiting row is not shown as settled, and a cycle leg and a reservation show their parts", async () => {
+  await page.goto(PAGE_URL);
+  await addVectors("proofs/genesis-4.json", "proofs/valid/receipt-waiting.json");
+  assert.match(await waitForResult("Valid receipt: waiting, not settled"), /Required payee\s+firm01[^]*End-to-end id\s+E2E-1/);
+  await checkLayout(page, "verifier-waiting");
+  await page.click("#clear");
+  await addVectors("proofs/valid/receipt-of-cycle-leg.json");
+  assert.match(await waitForResult("Valid receipt: settled"), /Debit account\s+1000[^]*position 1001 of 4096/);
+  await page.click("#clear");
+  await addVectors("proofs/valid/account-with-reservation.json");
+  assert.match(await waitForResult("Valid balance proof"), /Reserved\s+3\.00 USD\s+Available\s+7\.00 USD/);
+});
+
 void test("a checkpoint verifies a receipt of an earlier epoch, and the result says what it rests on", async () => {
   await page.goto(PAGE_URL);
   await addVectors("proofs/checkpoint-with-history.json", "proofs/valid/history-receipt.json");

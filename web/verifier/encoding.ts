@@ -244,7 +244,8 @@ export function hashAccount(account: Account, salt: string): string {
     encodeInteger(Number(account.is_closed), 1),
     encodeInteger(decimals, 1),
     encodeInteger(code.length, 1),
-    encodeUtf8(code).padEnd(2 * (12 + 15), "0"),
+    encodeUtf8(code).padEnd(2 * (12 + 7), "0"),
+    encodeInteger(account.reserved ?? 0n, 8),
   );
 }
 

@@ -29,23 +29,27 @@ export function findFurtherProof(heights: readonly bigint[]): FurtherProof | und
   return branchHeight - height < 2n ? undefined : { height, branch_height: branchHeight };
 }
 
-/** The legs of one group have one key, and so have the credits and debits of one block. */
+/** The legs of one instruction have one key, and so have the other credits and debits of one block. */
 function getExecutionKey({ confirmedHash, outcome }: ProvenReceipt): string {
-  return `${confirmedHash} ${outcome.kind === "transfer" ? outcome.index - outcome.group_index : "action"}`;
+  return `${confirmedHash} ${outcome.kind === "transfer" || outcome.group_size > 0n ? outcome.index - outcome.group_index : "action"}`;
 }
 
 export function findDoublePayments(receipts: readonly ProvenReceipt[]): DoublePayment[] {
   const uses = receipts.flatMap((receipt) => {
-    const { status, transfer, index, kind } = receipt.outcome;
-    if (status !== "settled" || !transfer) return [];
-    return { receipt, payment: { file: receipt.file, height: receipt.height, index, kind, transfer } };
+    const { status, transfer, action, index, kind } = receipt.outcome;
+    if (status !== "settled") return [];
+    return {
+      receipt,
+      reference: (transfer ?? action)?.reference ?? "",
+      payment: { file: receipt.file, height: receipt.height, index, kind, transfer },
+    };
   });
-  return groupByKey(uses, ({ receipt, payment }) => `${receipt.outcome.firm} ${payment.transfer.reference}`)
+  return groupByKey(uses, ({ receipt, reference }) => `${receipt.outcome.firm} ${reference}`)
     .filter((group) => new Set(group.map(({ receipt }) => getExecutionKey(receipt))).size > 1)
     .map((group) => ({
       firm: group[0].receipt.outcome.firm,
       firm_name: group[0].receipt.outcome.firm_name,
-      reference: group[0].payment.transfer.reference,
+      reference: group[0].reference,
       payments: group.map(({ payment }) => payment).sort((a, b) => Number(a.height - b.height || a.index - b.index)),
     }));
 }

@@ -6,7 +6,7 @@ import { requireValid } from "./errors.js";
 import { checkHistory, getBasis } from "./history.js";
 import { computeMerkleRoot } from "./merkle.js";
 import type { ProvenReceipt } from "./payments.js";
-import { findConfirmation, isIdentifier, MAX_REFERENCE_BYTES, type Outcome, type ProofFile } from "./schema.js";
+import { findConfirmation, hasAction, isIdentifier, MAX_REFERENCE_BYTES, type Outcome, type ProofFile } from "./schema.js";
 import { sumPower, type ProgressListener } from "./validators.js";
 import { createVerdict, type ProvenOutcome, type Verdict } from "./verdict.js";
 
@@ -24,10 +24,10 @@ export interface VerifiedProof {
 
 function checkOutcome({ kind, action, transfer, group_size: groupSize, group_index: groupIndex }: Outcome): void {
   requireValid(groupSize <= MAX_GROUP_SIZE && groupIndex < MAX_GROUP_SIZE, `the group has more than ${MAX_GROUP_SIZE} legs`);
-  const [content, otherContent] = kind === "action" ? [action, transfer] : [transfer, action];
+  const [content, otherContent] = hasAction(kind) ? [action, transfer] : [transfer, action];
   requireValid(
     content !== undefined && otherContent === undefined,
-    `an outcome of kind ${kind} needs only the member ${kind === "action" ? kind : "transfer"}`,
+    `an outcome of kind ${kind} needs only the member ${hasAction(kind) ? "action" : "transfer"}`,
   );
   requireValid(!transfer || (transfer.amount >= 1n && transfer.amount <= MAX_AMOUNT), "amount is not 1 to 2^63-1");
   requireValid(
@@ -52,18 +52,28 @@ function verifyOutcome(anchor: Anchor, receipt: ProofFile<"receipt">["receipt"])
   };
   // An action's leaf names no amount, and in protocol 1 a group that is only posted is a settled action.
   const status = outcome.kind === "action" && outcome.status === "settled" ? "applied" : outcome.status;
-  return { ...outcome, status, transfer, index, firm_name: anchor.firms[Number(outcome.firm)]?.name };
+  const getFirmName = (firm: bigint | undefined) => (firm === undefined ? undefined : anchor.firms[Number(firm)]?.name);
+  return {
+    ...outcome,
+    status,
+    transfer,
+    index,
+    firm_name: getFirmName(outcome.firm),
+    credit_firm_name: getFirmName(transfer?.options?.credit_firm),
+  };
 }
 
 function verifyAccount(anchor: Anchor, file: ProofFile<"account">): NonNullable<Verdict["account"]> {
   const { account, salt, index, account_count: accountCount, path, remainder_hash: remainderHash } = file.account_proof;
   requireValid(account.balance <= MAX_AMOUNT, "balance exceeds 2^63-1");
+  requireValid((account.reserved ?? 0n) <= account.balance, "reserved exceeds balance");
   const root = hashState(computeMerkleRoot(hashAccount(account, salt), index, accountCount, path), remainderHash);
   requireValid(root === file.next_context.state_root, "the account is not under the state_root that the validators confirmed");
   return {
     ...account,
     id: String(account.id),
     balance: String(account.balance),
+    reserved: account.reserved?.toString(),
     firm_name: anchor.firms[Number(account.firm)]?.name,
   };
 }

@@ -15,7 +15,13 @@ export interface FirmShare {
 }
 
 // These statuses do not use the reference, so the transfer can have another outcome as well.
-const NON_FINAL_STATUSES: ProvenOutcome["status"][] = ["duplicate_reference", "repeated_batch", "unauthorized", "group_refused"];
+const NON_FINAL_STATUSES: ProvenOutcome["status"][] = [
+  "duplicate_reference",
+  "repeated_batch",
+  "unauthorized",
+  "group_refused",
+  "queue_full",
+];
 
 const NON_FAILURE_SUMMARIES: Partial<Record<ProvenOutcome["status"], Row>> = {
   settled: ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."],
@@ -25,13 +31,21 @@ const NON_FAILURE_SUMMARIES: Partial<Record<ProvenOutcome["status"], Row>> = {
   ],
   pending: [
     "Valid receipt: pending, not settled",
-    "The group was posted, which moved no money. Its rows have receipts of their own once it ends.",
+    "The instruction was posted, which moved no money. Its legs have receipts of their own once it ends.",
   ],
   approved: [
     "Valid receipt: approved, not settled",
-    "The approval was recorded, which moved no money. The group's rows have receipts of their own once it ends.",
+    "The approval was recorded, which moved no money. The instruction's legs have receipts of their own once it ends.",
   ],
-  withdrawn: ["Valid receipt: withdrawn, not settled", "The group was withdrawn. No money moved."],
+  withdrawn: ["Valid receipt: withdrawn, not settled", "The instruction was withdrawn. No money moved."],
+  waiting: [
+    "Valid receipt: waiting, not settled",
+    "The row lacked funds or an approval, and moved no money. It has another receipt once it settles or ends unpaid.",
+  ],
+  superseded: [
+    "Valid receipt: superseded, not settled",
+    "These terms moved no money. The trade reference shows whether the counterparty's terms settled.",
+  ],
 };
 
 export function formatShare(power: bigint, totalPower: bigint): string {
@@ -90,6 +104,27 @@ export function summarizeVerdict(verdict: Verdict): Row {
   }
 }
 
+function describeGroup({ kind, index, group_size: size, group_index: groupIndex }: ProvenOutcome): Row {
+  if (kind === "reference")
+    return ["Trade", `the amounts are in the receipts of its ${size} legs, from index ${index - groupIndex}`];
+  if (kind === "credit" || kind === "debit") return ["Cycle", `position ${groupIndex + 1n} of ${size}`];
+  return ["Atomic group", `row ${groupIndex + 1n} of ${size}`];
+}
+
+function describeOptions({ transfer, credit_firm_name: creditFirmName }: ProvenOutcome): Row[] {
+  const options = transfer?.options;
+  if (!options) return [];
+  const rows: Row[] = [];
+  const flagNames = (["net", "reserve", "wait"] as const).filter((name) => options[name]);
+  if (options.credit_firm !== undefined) rows.push(["Required payee", creditFirmName ?? `number ${options.credit_firm}`]);
+  if (options.deadline) rows.push(["Deadline", formatTime(options.deadline)]);
+  if (flagNames.length > 0) rows.push(["Options", flagNames.join(", ")]);
+  if (options.trade_id) rows.push(["Trade id", escapeInvisible(options.trade_id)]);
+  if (options.end_to_end_id) rows.push(["End-to-end id", escapeInvisible(options.end_to_end_id)]);
+  if (options.message_hash) rows.push(["Message hash", options.message_hash]);
+  return rows;
+}
+
 function describeOutcome(outcome: ProvenOutcome): Row[] {
   const { transfer, action, kind } = outcome;
   const rows: Row[] = [
@@ -106,11 +141,12 @@ function describeOutcome(outcome: ProvenOutcome): Row[] {
     ["Reference", escapeInvisible((transfer ?? action)?.reference ?? "")],
     ["Firm", outcome.firm_name ?? `number ${outcome.firm}`],
   );
-  if (outcome.group_size > 0n) rows.push(["Atomic group", `row ${outcome.group_index + 1n} of ${outcome.group_size}`]);
-  return [...rows, ["Index in block", String(outcome.index)]];
+  if (outcome.group_size > 0n) rows.push(describeGroup(outcome));
+  return [...rows, ...describeOptions(outcome), ["Index in block", String(outcome.index)]];
 }
 
 export function describeMovement({ kind, transfer }: Pick<Payment, "kind" | "transfer">): string {
+  if (!transfer) return "a trade";
   const source = kind === "credit" ? "" : ` from account ${transfer.debit_account}`;
   const destination = kind === "debit" ? "" : ` to account ${transfer.credit_account}`;
   return formatAmount(transfer.amount, transfer.asset) + source + destination;
@@ -161,8 +197,14 @@ export function listFacts(verdict: Verdict): Row[] {
     rows.push(
       ["Account", account.id + (account.is_closed ? " (closed)" : "")],
       ["Balance", formatAmount(account.balance, account.asset)],
-      ["Firm", account.firm_name ?? `number ${account.firm}`],
     );
+    if (account.reserved) {
+      rows.push(
+        ["Reserved", formatAmount(account.reserved, account.asset)],
+        ["Available", formatAmount(String(BigInt(account.balance) - BigInt(account.reserved)), account.asset)],
+      );
+    }
+    rows.push(["Firm", account.firm_name ?? `number ${account.firm}`]);
   }
   if (verdict.class) rows.push(["Class", verdict.class]);
   if (verdict.height > 0n) rows.push(["Height", String(verdict.height)]);

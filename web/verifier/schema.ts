@@ -18,11 +18,12 @@ const MAX_VALIDATOR_COUNT = 4096;
 const MAX_TOTAL_POWER = 1n << 50n;
 const MAX_ADDRESS_BYTES = 255;
 const MAX_END_TO_END_ID_BYTES = 140;
+const MAX_TRADE_ID_BYTES = 52;
 export const MAX_REFERENCE_BYTES = 64;
 
 // In these lists a name's code is its index + 1.
 export const STATEMENT_TYPES = ["proposal", "prevote", "precommit", "confirm", "timeout"] as const;
-export const OUTCOME_KINDS = ["transfer", "action", "credit", "debit"] as const;
+export const OUTCOME_KINDS = ["transfer", "action", "credit", "debit", "reference"] as const;
 export const OUTCOME_STATUSES = [
   "settled",
   "unknown_account",
@@ -49,7 +50,18 @@ export const OUTCOME_STATUSES = [
   "approved",
   "withdrawn",
   "applied",
+  "waiting",
+  "queue_full",
+  "payee_mismatch",
+  "revoked",
+  "no_mandate",
+  "superseded",
 ] as const;
+
+/** Reports whether an outcome of `kind` has the member `action` instead of `transfer`. */
+export function hasAction(kind: (typeof OUTCOME_KINDS)[number]): boolean {
+  return kind === "action" || kind === "reference";
+}
 
 // A status's code is its index.
 export const FIRM_STATUSES = ["active", "suspended", "removed"] as const;
@@ -59,6 +71,11 @@ const u16 = createIntegerDecoder(16);
 const u32 = createIntegerDecoder(32);
 const u64 = createIntegerDecoder(64);
 const decimal = createIntegerDecoder(64, "string");
+const nonzeroDecimal: Decoder<bigint> = (value, path) => {
+  const decoded = decimal(value, path);
+  requireValid(decoded > 0n, `${path} is 0, expected no such member`);
+  return decoded;
+};
 const hash = createHexDecoder(32);
 const salt = createHexDecoder(16);
 const point = createHexDecoder(96);
@@ -242,11 +259,12 @@ const options: Decoder<RowOptions> = (value, path) => {
     `${path} has a zero value`,
   );
   requireValid(!wait || deadline !== undefined, `${path}.wait needs a deadline`);
+  requireValid(!reserve || wait !== undefined, `${path}.reserve needs wait`);
   requireValid(
     endToEndId === undefined || isIdentifier(endToEndId, MAX_END_TO_END_ID_BYTES),
     `${path}.end_to_end_id is malformed`,
   );
-  requireValid(tradeId === undefined || isIdentifier(tradeId, MAX_REFERENCE_BYTES), `${path}.trade_id is malformed`);
+  requireValid(tradeId === undefined || isIdentifier(tradeId, MAX_TRADE_ID_BYTES), `${path}.trade_id is malformed`);
   return decoded;
 };
 
@@ -269,7 +287,14 @@ const outcome = createObjectDecoder({
   ),
   action: createOptionalDecoder(createObjectDecoder({ reference: text, hash })),
 });
-const account = createObjectDecoder({ id: decimal, firm: u16, asset, balance: decimal, is_closed: decodeBoolean });
+const account = createObjectDecoder({
+  id: decimal,
+  firm: u16,
+  asset,
+  balance: decimal,
+  is_closed: decodeBoolean,
+  reserved: createOptionalDecoder(nonzeroDecimal),
+});
 
 const statement = createObjectDecoder({
   type: createEnumDecoder(STATEMENT_TYPES),

@@ -20,13 +20,15 @@ export interface ProvenOutcome extends Omit<Outcome, "transfer"> {
   transfer: WithDecimalStrings<NonNullable<Outcome["transfer"]>, "debit_account" | "credit_account" | "amount"> | undefined;
   index: bigint;
   firm_name: string | undefined;
+  credit_firm_name: string | undefined;
 }
 
 export interface Payment extends Pick<ProvenOutcome, "index" | "kind"> {
   /** Only in the report for many files. */
   file: string | undefined;
   height: bigint;
-  transfer: NonNullable<ProvenOutcome["transfer"]>;
+  /** Absent for the reference outcome of a trade. */
+  transfer: ProvenOutcome["transfer"];
 }
 
 export interface DoublePayment extends Pick<ProvenOutcome, "firm" | "firm_name"> {
@@ -77,7 +79,10 @@ export interface Verdict {
     successor_height: bigint | undefined;
   };
   outcome?: ProvenOutcome;
-  account?: WithDecimalStrings<Account, "id" | "balance"> & { firm_name: string | undefined };
+  account?: WithDecimalStrings<Omit<Account, "reserved">, "id" | "balance"> & {
+    reserved: string | undefined;
+    firm_name: string | undefined;
+  };
   double_payment?: DoublePayment;
   further_proof?: FurtherProof | undefined;
 }

@@ -63,7 +63,7 @@ func fitsOneRequest(batches []*types.Batch) bool {
 	for _, batch := range batches {
 		rowCount, byteCount = rowCount+batch.GetRowCount(), byteCount+len(batch.Bytes)
 		if batch.Kind == types.ActionBatch {
-			rowCount += types.MaxGroupTransfers // The rows of a group that it posts are looked up too.
+			rowCount += types.MaxGroupTransfers + 1 // The rows that it posts and a trade reference are looked up too.
 		}
 	}
 	return rowCount <= maxRequestQueries && byteCount <= maxAttestationRequestBytes

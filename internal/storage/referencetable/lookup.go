@@ -99,7 +99,7 @@ type Candidates struct {
 
 	firm    types.FirmID
 	queries []types.ReferenceQuery
-	// isForEnds selects the ends of posted groups instead of the uses.
+	// isForEnds selects the ends of instructions instead of the uses.
 	isForEnds bool
 	// byQuery has an ordered list for the index of each query with a candidate. A list longer than maxCandidates is incomplete.
 	byQuery map[int][]candidate

@@ -63,8 +63,8 @@ func (g *evidenceGenerator) addPaymentFiles() map[string]string {
 		g.files[paths[name]] = file.Encode()
 	}
 	payment := proofchain.NewOutcome("INV-1", 100)
-	refused, ofOtherFirm := payment, payment
-	refused.Status, ofOtherFirm.Firm = types.StatusDuplicateReference, 1
+	refused, ofOtherFirm, waiting := payment, payment, payment
+	refused.Status, ofOtherFirm.Firm, waiting.Status = types.StatusDuplicateReference, 1, types.StatusWaiting
 	posting := types.Outcome{Kind: types.ActionOutcome, Status: types.StatusSettled, Action: &types.ActionSummary{Reference: "trade-1"}}
 
 	branch := newEvidenceChain(2)
@@ -79,6 +79,10 @@ func (g *evidenceGenerator) addPaymentFiles() map[string]string {
 		{{"paid-at-3", payment}, {"posted-at-3", posting}, {"minted-at-3", newMint("mint-1")}, {"minted-at-3-by-same-action", newMint("mint-1")}},
 		{{"refused-at-4", refused}, {"other-firm-paid-at-4", ofOtherFirm}, {"first-leg-at-4", newLeg("trade-1", 0)}, {"second-leg-at-4", newLeg("trade-1", 1)}},
 		{{"paid-at-5", payment}, {"other-leg-at-5", newLeg("INV-2", 0)}, {"paid-as-leg-at-5", newLeg("INV-1", 1)}, {"minted-at-5", newMint("mint-1")}},
+		{
+			{"cycle-debit-at-6", newCycleLeg(2, 0)}, {"cycle-credit-at-6", newCycleLeg(2, 1)}, {"other-cycle-debit-at-6", newCycleLeg(2, 0)},
+			{"waiting-at-6", waiting}, {"paid-at-6", payment}, {"trade-at-6", newTradeEnd()}, {"other-trade-at-6", newTradeEnd()},
+		},
 	} {
 		var outcomes []types.Outcome
 		for _, entry := range block {
@@ -122,6 +126,10 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addPair(noConflict, "The legs of a pending group share the poster's reference.", "first-leg-at-4", "second-leg-at-4")
 	addPair(noConflict, "The posting of a group moves no money.", "posted-at-3", "first-leg-at-4")
 	addPair(noConflict, "One action can have several credits.", "minted-at-3-by-same-action", "minted-at-3")
+	addPair(noConflict, "The positions of a cycle share the house's reference.", "cycle-debit-at-6", "cycle-credit-at-6")
+	addPair(expectDoublePayment(6), "Two cycles of one block have one reference.", "cycle-credit-at-6", "other-cycle-debit-at-6")
+	addPair(noConflict, "A row waits, and then settles.", "waiting-at-6", "paid-at-6")
+	addPair(expectDoublePayment(6), "One trade reference settles twice.", "trade-at-6", "other-trade-at-6")
 
 	addAudit := func(expected AuditExpectation, description string, paths ...string) {
 		g.manifest.Audits = append(g.manifest.Audits, AuditCase{Description: description, Files: paths, AuditExpectation: expected})

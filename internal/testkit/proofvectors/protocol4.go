@@ -66,7 +66,8 @@ func (g *generator) addProtocol4Cases() []encoding {
 	)
 
 	context := upgraded.Blocks[protocol4Height-1].Header.Context
-	return append(g.addExtendedOutcomeCases(founded, genesisName),
+	g.addAccountCases(founded, genesisName)
+	return append(g.addExtendedOutcomeCases(founded, genesisName), g.addInstructionCases(founded, genesisName),
 		encoding{Name: "chain id of " + genesisName, Hash: founded.ID.String()},
 		encoding{"version 4 context", context, hex.EncodeToString(context.AppendTo(nil)), context.GetHash().String()},
 	)
