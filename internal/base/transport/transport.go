@@ -10,6 +10,10 @@ import (
 // PeerID is the node key by which a link is authenticated.
 type PeerID = crypto.Ed25519PublicKey
 
+// MaxDirectFanout is the size of the largest validator set in which a node writes to everyone at once, or everyone to one
+// node. In a larger set that takes a large part of a block interval, most of all over links that have been idle.
+const MaxDirectFanout = 256
+
 // Channel multiplexes a link. A lower channel is sent first, but Health precedes all.
 type Channel uint8
 

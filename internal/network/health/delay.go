@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,8 +16,10 @@ import (
 const (
 	// pingInterval separates the measurements of one peer during a stall or a quorum delay, and idlePingInterval otherwise.
 	pingInterval, idlePingInterval = 5 * time.Second, 30 * time.Second
-	// idlePingGap lengthens idlePingInterval in a large set, to at most 10 pings a second.
+	// idlePingGap lengthens idlePingInterval, to at most 10 pings a second.
 	idlePingGap = 100 * time.Millisecond
+	// A set above transport.MaxDirectFanout is represented by sampleSize validators, drawn by power.
+	sampleSize = 24
 	// A peer whose delay exceeds longDelay is then pinged in every call of MeasureQuorumDelay, because a round lasts several delays.
 	longDelay = 500 * time.Millisecond
 	// A delay counts if it reaches minDelay, or exceeds the link's own round trip by minHiddenDelay, as behind a proxy.
@@ -28,6 +31,8 @@ const (
 type delayMeter struct {
 	network     transport.Network
 	quorumDelay atomic.Int64
+	// votingPermille is the part of the measured power that has lately answered that it can vote.
+	votingPermille atomic.Int64
 
 	mutex sync.Mutex
 	peers map[transport.PeerID]*peerDelay
@@ -56,37 +61,67 @@ func (p *Prober) GetQuorumDelay() time.Duration { return time.Duration(p.meter.q
 // answered. Without such a quorum it keeps the value. isStalled makes the pings more frequent.
 func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transport.PeerID, isStalled bool) {
 	isIdle := !isStalled && p.GetQuorumDelay() == 0
-	idleInterval := max(idlePingInterval, time.Duration(validators.GetCount())*idlePingGap)
+	measured, totalPower, isEnough := selectMeasured(validators, self)
+	idleInterval := max(idlePingInterval, time.Duration(len(measured))*idlePingGap)
 	type member struct {
 		delay time.Duration
 		power types.Power
 	}
 	var members []member
+	var votingPower types.Power
 	m := &p.meter
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.peers
 	m.peers = map[transport.PeerID]*peerDelay{}
-	for _, validator := range validators.GetValidators() {
-		if peer := validator.NodeKey; peer == self {
-			members = append(members, member{power: validator.Power})
+	for peer, power := range measured {
+		if peer == self {
+			members, votingPower = append(members, member{power: power}), votingPower+power
 		} else if m.network.IsConnected(peer) {
 			state := cmp.Or(previous[peer], new(peerDelay))
 			m.peers[peer] = state
 			if m.sendPingIfDue(peer, state, idleInterval, isIdle); !state.answerTime.IsZero() {
-				members = append(members, member{state.delay, validator.Power})
+				members = append(members, member{state.delay, power})
+			}
+			if state.answer.CanVote && (!state.isPending || time.Since(state.pingTime) < state.delay+probeTimeout) {
+				votingPower += power
 			}
 		}
 	}
+	m.votingPermille.Store(int64(1000 * float64(votingPower) / float64(totalPower)))
 	slices.SortFunc(members, func(left, right member) int { return cmp.Compare(left.delay, right.delay) })
 	var power types.Power
 	for _, next := range members {
-		if power += next.power; validators.IsQuorum(power) {
+		if power += next.power; isEnough(power) {
 			m.quorumDelay.Store(int64(next.delay))
 			return
 		}
 	}
 }
+
+// selectMeasured returns the validators to ping with their weights, the sum of those, and a test for the weight that must
+// have answered. A sample uses its median, because faulty validators often hold a third of one and seldom half.
+func selectMeasured(validators *types.ValidatorSet, self transport.PeerID) (map[transport.PeerID]types.Power, types.Power, func(types.Power) bool) {
+	weights := map[transport.PeerID]types.Power{}
+	if validators.GetCount() <= transport.MaxDirectFanout {
+		for _, validator := range validators.GetValidators() {
+			weights[validator.NodeKey] = validator.Power
+		}
+		return weights, validators.GetTotalPower(), validators.IsQuorum
+	}
+	// Evenly spaced points give each firm its share of the sample, and each node another sample.
+	step := float64(validators.GetTotalPower()) / sampleSize
+	point, endPower := step*float64(binary.BigEndian.Uint16(self[:]))/(1<<16), types.Power(0)
+	for _, validator := range validators.GetValidators() {
+		for endPower += validator.Power; point < float64(endPower); point += step {
+			weights[validator.NodeKey]++
+		}
+	}
+	return weights, sampleSize, func(weight types.Power) bool { return 2*weight > sampleSize }
+}
+
+// GetVotingRatio returns the share of the power that can vote by the pings of MeasureQuorumDelay. In a large set it is an estimate.
+func (p *Prober) GetVotingRatio() float64 { return float64(p.meter.votingPermille.Load()) / 1000 }
 
 func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, idleInterval time.Duration, isIdle bool) {
 	age := time.Since(state.pingTime)

@@ -23,6 +23,8 @@ const (
 	minUpdateInterval = 20 * time.Millisecond
 	// refreshInterval is the period at which round trips are read again, and one peer is told this node's roles again.
 	refreshInterval = time.Second
+	// In a set above transport.MaxDirectFanout, whose links are mostly idle, only every largeSetRefreshFactor-th refresh tells a peer.
+	largeSetRefreshFactor = 16
 	// refusalPeriod is how long a node stays away from a parent that has refused it in a tree.
 	refusalPeriod = 5 * time.Minute
 )
@@ -92,7 +94,8 @@ type Overlay struct {
 
 	isUpdateScheduled bool
 	nextUpdateTime    time.Duration
-	refreshCount      int
+	// refreshedCount of the refreshCount refreshes have told a peer.
+	refreshCount, refreshedCount int
 }
 
 type peer struct {
@@ -197,8 +200,11 @@ func (o *Overlay) refreshTopology() {
 	if o.updateTopology(); o.view == nil {
 		return
 	}
-	o.refreshCount++
-	if next := o.peers[(o.refreshCount+int(o.config.Self[0])<<8+int(o.config.Self[1]))%len(o.peers)]; next.isConnected {
+	if o.refreshCount++; len(o.ranking) > transport.MaxDirectFanout && (o.refreshCount+int(o.config.Self[2]))%largeSetRefreshFactor != 0 {
+		return
+	}
+	o.refreshedCount++
+	if next := o.peers[(o.refreshedCount+int(o.config.Self[0])<<8+int(o.config.Self[1]))%len(o.peers)]; next.isConnected {
 		o.sendRoles(next, next.sent)
 	}
 }

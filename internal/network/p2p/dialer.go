@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -25,6 +27,9 @@ const (
 	// a restarted peer dials by itself, and a healed partition triggers a burst.
 	budgetedDialInterval = 100 * time.Millisecond
 	minBurstInterval     = time.Second
+	// pacedDialInterval separates the other dials of a node with more than transport.MaxDirectFanout peers. Handshakes on a
+	// saturated machine time out, and leave round trips that the relay trees take for distance.
+	pacedDialInterval = 30 * time.Millisecond
 	// After a start, the second dialer of a pair waits at least minDialDeferral and at most maxDialDeferral.
 	minDialDeferral = 100 * time.Millisecond
 	maxDialDeferral = 2 * time.Second
@@ -38,6 +43,8 @@ type peerState struct {
 	isDialing  bool
 	isRefusing bool // The latest dial ended with errKeyRefused.
 	lastLinkID uint64
+	// wasBusy says that the peer sent a message in the busyLinkPeriod before its last link was lost.
+	wasBusy bool
 	// isRestricted is that of the Peer.
 	isRestricted bool
 	// cancelConnect abandons the TCP connect of the latest dial. It has no effect once that has ended.
@@ -85,6 +92,7 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 	}
 	var oldestFailed *peerState
 	var oldestFailedID transport.PeerID
+	var due []transport.PeerID
 	for id, state := range n.peers {
 		switch {
 		case state.address == "" || state.isDialing || n.links[id] != nil:
@@ -97,8 +105,15 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 		case n.isDialDeferred(id, now):
 			wakeAt(now.Add(minDialDeferral))
 		default:
-			n.startDial(ctx, id, state)
+			due = append(due, id)
 		}
+	}
+	started := n.paceDials(due, now)
+	for _, id := range started {
+		n.startDial(ctx, id, n.peers[id])
+	}
+	if len(started) < len(due) {
+		wakeAt(n.nextPacedDial)
 	}
 	if oldestFailed != nil {
 		if oldestFailed.dialTime.After(now) {
@@ -112,6 +127,35 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 		wakeAt(n.nextBudgetedDial)
 	}
 	return wakeTime, isPending
+}
+
+// isLargeSet requires n.mutex.
+func (n *Network) isLargeSet() bool { return len(n.peers) >= transport.MaxDirectFanout }
+
+// paceDials returns those of due that may be dialed now. It requires n.mutex.
+func (n *Network) paceDials(due []transport.PeerID, now time.Time) []transport.PeerID {
+	if !n.isLargeSet() {
+		return due
+	}
+	if len(due) == 0 || n.nextPacedDial.After(now) {
+		return nil
+	}
+	n.nextPacedDial = now.Add(pacedDialInterval)
+	index := slices.IndexFunc(due, func(id transport.PeerID) bool { return n.peers[id].wasBusy })
+	if index < 0 {
+		index = max(slices.IndexFunc(due, func(id transport.PeerID) bool { return isFirstDialer(n.self, id) }), 0)
+	}
+	return due[index : index+1]
+}
+
+// drawRedialDelay returns redialDelay, or for an idle peer of a large set about the time to dial every peer. A slow or
+// returning node then gets handshakes no faster than it would start them. It requires n.mutex.
+func (n *Network) drawRedialDelay(state *peerState) time.Duration {
+	if !n.isLargeSet() || state.wasBusy {
+		return redialDelay
+	}
+	period := time.Duration(len(n.peers)) * pacedDialInterval
+	return period/2 + rand.N(period)
 }
 
 // isFirstDialer is true for exactly one node of each pair, and for about half of the peers of each node.
@@ -188,7 +232,7 @@ func (n *Network) finishDial(state *peerState, address string, err error) {
 	defer n.mutex.Unlock()
 	state.isDialing = false
 	if err != nil && state.address == address && !errors.Is(err, context.Canceled) {
-		state.dialTime, state.hasFailed = time.Now().Add(redialDelay), true
+		state.dialTime, state.hasFailed = time.Now().Add(n.drawRedialDelay(state)), true
 		state.isRefusing = errors.Is(err, errKeyRefused)
 	}
 }
@@ -201,15 +245,15 @@ func (n *Network) IsRefusedBy(peer transport.PeerID) bool {
 	return state != nil && state.isRefusing && n.links[peer] == nil
 }
 
-// startDialBurst gives every failed peer one immediate attempt. A connect in progress is replaced,
-// because it waits for a retransmission. It requires n.mutex.
+// startDialBurst gives every failed peer one immediate attempt, in a large set only the busy ones. A connect in progress is
+// replaced, because it waits for a retransmission. It requires n.mutex.
 func (n *Network) startDialBurst(now time.Time) {
 	if now.Sub(n.lastRedialBurst) < minBurstInterval {
 		return
 	}
 	n.lastRedialBurst = now
 	for _, state := range n.peers {
-		if !state.hasFailed {
+		if !state.hasFailed || (n.isLargeSet() && !state.wasBusy) {
 			continue
 		}
 		if state.scheduleDial(now); state.isDialing {

@@ -133,7 +133,10 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 			_ = connection.Close()
 		}
 	}()
-	socket, err := newSocket(connection, handshakeTimeout)
+	n.mutex.RLock()
+	peerCount := len(n.peers)
+	n.mutex.RUnlock()
+	socket, err := newSocket(connection, peerCount, handshakeTimeout)
 	if err != nil {
 		return err
 	}

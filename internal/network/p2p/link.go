@@ -11,6 +11,21 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
+// busyLinkPeriod is how long after a message a link counts as busy.
+const busyLinkPeriod = 30 * time.Second
+
+// processStartTime is the origin of every messageTime.
+var processStartTime = time.Now()
+
+// messageTime is the monotonic time of a link's latest message, or 0 if there was none.
+type messageTime struct{ atomic.Int64 }
+
+func (t *messageTime) markNow() { t.Store(max(int64(time.Since(processStartTime)), 1)) }
+
+func (t *messageTime) isRecent() bool {
+	return t.Load() != 0 && time.Since(processStartTime)-time.Duration(t.Load()) < busyLinkPeriod
+}
+
 // link is one authenticated connection. It has a permanent reader goroutine, and a writer goroutine
 // only while messages are queued.
 type link struct {
@@ -25,6 +40,8 @@ type link struct {
 	closeCause      atomic.Pointer[error]
 	readerDone      chan struct{}
 	roundTrip       roundTripEstimate
+
+	sendTime, receiveTime messageTime
 
 	mutex     sync.Mutex
 	queues    sendQueues
@@ -103,7 +120,11 @@ func (n *Network) serveLink(link, previous *link) {
 	if n.links[link.peer] == link {
 		delete(n.links, link.peer)
 		if state := n.peers[link.peer]; state != nil {
-			state.scheduleDial(time.Now().Add(reconnectDelay))
+			delay := reconnectDelay
+			if state.wasBusy = link.receiveTime.isRecent(); n.isLargeSet() && !state.wasBusy {
+				delay = n.drawRedialDelay(state)
+			}
+			state.scheduleDial(time.Now().Add(delay))
 			state.hasFailed = time.Since(startTime) < minStableLinkAge
 		}
 	}
@@ -132,6 +153,7 @@ func (n *Network) readMessages(link *link) error {
 			counters.rateLimited.Add(1)
 			continue
 		}
+		link.receiveTime.markNow()
 		counters.receivedMessages.Add(1)
 		counters.receivedBytes.Add(uint64(len(payload)))
 		if link.allowsMessage(channel, payload, true) {

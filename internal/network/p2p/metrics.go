@@ -46,6 +46,7 @@ var (
 	bytesMetric            = prometheus.NewDesc("zuvaro_p2p_bytes_total", "Payload bytes by channel and direction.", []string{"channel", "direction"}, nil)
 	droppedMessagesMetric  = prometheus.NewDesc("zuvaro_p2p_dropped_messages_total", "Dropped messages by channel and cause.", []string{"channel", "cause"}, nil)
 	linksMetric            = prometheus.NewDesc("zuvaro_p2p_links", "Links that are up.", nil, nil)
+	busyLinksMetric        = prometheus.NewDesc("zuvaro_p2p_busy_links", "Links that have carried a message in the last 30 s.", nil, nil)
 	dialsMetric            = prometheus.NewDesc("zuvaro_p2p_dials_total", "Outbound connection attempts.", nil, nil)
 	failedHandshakesMetric = prometheus.NewDesc("zuvaro_p2p_failed_handshakes_total", "Connections closed before authentication.", nil, nil)
 	establishedLinksMetric = prometheus.NewDesc("zuvaro_p2p_established_links_total", "Links that came up.", nil, nil)
@@ -75,5 +76,6 @@ func (n *Network) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(dialsMetric, &n.counters.dials)
 	emitCounter(failedHandshakesMetric, &n.counters.failedHandshakes)
 	emitCounter(establishedLinksMetric, &n.counters.establishedLinks)
+	metrics <- prometheus.MustNewConstMetric(busyLinksMetric, prometheus.GaugeValue, float64(n.countBusyLinks()))
 	metrics <- prometheus.MustNewConstMetric(linksMetric, prometheus.GaugeValue, float64(len(n.GetConnectedPeers())))
 }

@@ -87,6 +87,7 @@ type Network struct {
 	links            map[transport.PeerID]*link
 	lastRedialBurst  time.Time
 	nextBudgetedDial time.Time
+	nextPacedDial    time.Time
 	isClosed         bool
 }
 
@@ -207,6 +208,7 @@ func (n *Network) Send(peer transport.PeerID, channel transport.Channel, payload
 	case !link.enqueue(channel, payload):
 		counters.queueFull.Add(1)
 	default:
+		link.sendTime.markNow()
 		counters.sentMessages.Add(1)
 		counters.sentBytes.Add(uint64(len(payload)))
 	}
@@ -228,6 +230,18 @@ func (n *Network) GetConnectedPeers() []transport.PeerID {
 		}
 	}
 	return peers
+}
+
+// countBusyLinks returns the number of open links that have carried a message within busyLinkPeriod.
+func (n *Network) countBusyLinks() (count int) {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	for _, link := range n.links {
+		if link.isOpen() && (link.sendTime.isRecent() || link.receiveTime.isRecent()) {
+			count++
+		}
+	}
+	return count
 }
 
 // getLink returns the open link to peer, or nil.

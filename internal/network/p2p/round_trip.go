@@ -37,7 +37,8 @@ func (n *Network) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
 	estimate := &link.roundTrip
 	estimate.mutex.Lock()
 	defer estimate.mutex.Unlock()
-	if now := time.Now(); now.Sub(estimate.readTime) >= roundTripReadInterval {
+	// Only sent bytes give the kernel a new sample.
+	if now := time.Now(); now.Sub(estimate.readTime) >= roundTripReadInterval && (estimate.readTime.IsZero() || link.sendTime.isRecent()) {
 		estimate.readTime = now
 		if sample, isKnown := link.socket.readMinRoundTrip(); isKnown {
 			estimate.addSample(sample)

@@ -3,15 +3,25 @@ package p2p
 import (
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// keepAliveIdle is long because it only reclaims idle links to vanished peers. A link in use is
-// checked by Config.DeadLinkTimeout, which costs no packet.
-const keepAliveIdle = 2 * time.Minute
+// A keep-alive only reclaims an idle link to a vanished peer. A link in use is checked by Config.DeadLinkTimeout, which
+// costs no packet. The idle time is at least minKeepAliveIdle, and keepAliveIdlePerPeer for each peer.
+const (
+	minKeepAliveIdle     = 2 * time.Minute
+	keepAliveIdlePerPeer = 500 * time.Millisecond
+)
+
+// drawKeepAliveIdle spreads the probes of links that came up together.
+func drawKeepAliveIdle(peerCount int) time.Duration {
+	idle := max(minKeepAliveIdle, time.Duration(peerCount)*keepAliveIdlePerPeer)
+	return idle + rand.N(idle/2)
+}
 
 // buffer holds maxWriteBytes of frames with their TLS record overhead.
 type buffer [maxWriteBytes + 1024]byte
@@ -23,8 +33,9 @@ var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
 // socket combines them in both directions.
 type socket struct {
 	net.Conn
-	raw          syscall.RawConn
-	setKeepAlive func(net.KeepAliveConfig) error
+	raw           syscall.RawConn
+	setKeepAlive  func(net.KeepAliveConfig) error
+	keepAliveIdle time.Duration
 
 	readBuffer *buffer
 	unread     []byte
@@ -33,7 +44,7 @@ type socket struct {
 	records    []byte // Non-nil while writeRecords collects.
 }
 
-func newSocket(connection net.Conn, deadLinkTimeout time.Duration) (*socket, error) {
+func newSocket(connection net.Conn, peerCount int, deadLinkTimeout time.Duration) (*socket, error) {
 	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", connection)
@@ -42,7 +53,7 @@ func newSocket(connection net.Conn, deadLinkTimeout time.Duration) (*socket, err
 	if err != nil {
 		return nil, err
 	}
-	socket := &socket{Conn: connection, raw: raw, setKeepAlive: tcpConnection.SetKeepAliveConfig}
+	socket := &socket{Conn: connection, raw: raw, setKeepAlive: tcpConnection.SetKeepAliveConfig, keepAliveIdle: drawKeepAliveIdle(peerCount)}
 	return socket, socket.setTimeouts(deadLinkTimeout)
 }
 
@@ -54,7 +65,7 @@ func (s *socket) setTimeouts(deadLinkTimeout time.Duration) error {
 	}
 	deadLinkTimeout += (2 * roundTrip).Truncate(time.Second)
 	// With TCP_USER_TIMEOUT, Linux closes the link one Interval after its first unanswered probe.
-	if err := s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: deadLinkTimeout}); err != nil {
+	if err := s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: s.keepAliveIdle, Interval: deadLinkTimeout}); err != nil {
 		return err
 	}
 	return s.setOptions(deadLinkTimeout, roundTrip)

@@ -226,10 +226,18 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	return observation
 }
 
+// hasLargeSet reports whether only an operator's request may probe every validator. In a stall, all nodes would do so at once.
+func (n *node) hasLargeSet() bool {
+	return n.replica.State.GetView().Validators.GetCount() > transport.MaxDirectFanout
+}
+
 // getPresentPowerRatio reads the chain while it advances, and probes the validators only in a stall.
 func (n *node) getPresentPowerRatio() float64 {
 	if _, participation := n.commits.getLastCommit(); participation > 0 && !n.isStalled() {
 		return participation
+	}
+	if n.hasLargeSet() {
+		return n.prober.GetVotingRatio()
 	}
 	report := n.buildHealthReport()
 	return float64(report.VotingPower) / float64(report.TotalPower)

@@ -47,7 +47,7 @@ func (n *node) logHealthChanges(ctx context.Context) {
 		}
 		if isStalled := n.isStalled(); isStalled && time.Now().After(nextDiagnosisTime) {
 			isStallLogged, nextDiagnosisTime = true, time.Now().Add(stallLogInterval)
-			n.logStall(n.buildHealthReport())
+			n.logStall()
 		} else if !isStalled && isStallLogged {
 			isStallLogged, nextDiagnosisTime = false, time.Now()
 			n.logger.Info("blocks are committed again", "height", n.replica.State.GetView().GetHeight()-1)
@@ -55,7 +55,13 @@ func (n *node) logHealthChanges(ctx context.Context) {
 	}
 }
 
-func (n *node) logStall(report *health.Report) {
+func (n *node) logStall() {
+	if position := n.replica.GetStatus().Position; n.hasLargeSet() {
+		n.logger.Warn("no block is committed; zuvaro status names the cause", "height", position.Height-1, "round", position.Round,
+			"estimated_voting_ratio", n.prober.GetVotingRatio())
+		return
+	}
+	report := n.buildHealthReport()
 	var missingFirms []string
 	for _, firm := range report.MissingFirms {
 		missingFirms = append(missingFirms, firm.Firm)
