@@ -18,7 +18,9 @@ func newSimulateLoadCommand() *cobra.Command {
 	var options simload.Options
 	var load simload.Load
 	var networkName string
-	var brokenPairRate, uplinkMegabits float64
+	var brokenPairRate, uplinkMegabits, cutOffShare float64
+	var hasTunnels bool
+	var cutOffTime time.Duration
 	command := &cobra.Command{
 		Use: "simulate-load", Args: cobra.NoArgs,
 		Short: "Measure latency and traffic of many replicas on a simulated network",
@@ -35,6 +37,12 @@ func newSimulateLoadCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if hasTunnels {
+				cluster.StartTunnels()
+			}
+			if cutOffShare > 0 {
+				cluster.ScheduleCutOff(load.WarmUp+cutOffTime, cutOffShare)
+			}
 			report, err := cluster.Run(load)
 			if err == nil {
 				_, err = fmt.Fprint(command.OutOrStdout(), report)
@@ -49,6 +57,11 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags.IntVar(&options.ValidatorCount, "validators", 40, "number of validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "validators-per-machine", 1, "number of validators that share a machine")
 	flags.IntVar(&options.CoresPerMachine, "cores", 0, "cores of a machine; with 0, work takes no time")
+	flags.DurationVar(&options.PairingTime, "pairing-time", 0, "with --cores, the processor time of a check of consensus signatures")
+	flags.IntVar(&options.ExtraRowCount, "extra-rows", 0, "with --cores, charge each transfer the processor time of this many more")
+	flags.BoolVar(&hasTunnels, "tunnels", false, "charge each machine 0.15 ms for a message, and 3 ms for a path that was idle for 30 s")
+	flags.Float64Var(&cutOffShare, "cut-off", 0, "share of the machines, drawn at random, that are silently cut off")
+	flags.DurationVar(&cutOffTime, "cut-off-time", time.Second, "measured time after which --cut-off happens")
 	flags.IntVar(&options.SlowMachineCount, "slow-machines", 0, "number of machines whose cores are four times slower")
 	flags.Float64Var(&uplinkMegabits, "uplink-megabits", 0, "uplink of a machine in Mbit/s, which buffers 50 ms; with 0, that of --network")
 	flags.IntVar(&load.QuietTransfersPerSecond, "quiet-rate", 0, "transfers a second of the smallest firm, which then takes no part in --rate")

@@ -24,6 +24,7 @@ func (r *roundRules) handleCertificate(peer transport.PeerID, certificate types.
 
 // applyCertificate acts on a verified, new certificate of the current height.
 func (r *roundRules) applyCertificate(peer transport.PeerID, certificate types.SignedStatement) {
+	r.relayToGroups(&CertificateMessage{Certificate: certificate}, peer == r.config.Self)
 	if certificate.Type == types.Timeout {
 		r.enterRound(certificate.Round+1, &certificate)
 		return
@@ -42,7 +43,7 @@ func (r *roundRules) applyCertificate(peer transport.PeerID, certificate types.S
 		r.candidates.requestBlock(peer, certificate)
 		if r.round.proposer == r.selfIndex && certificate.Round < r.round.number {
 			// The commit ends this node's turn, and a collector may have shown it to no other validator.
-			r.sendToAll(&CertificateMessage{Certificate: certificate})
+			r.publishMessage(&CertificateMessage{Certificate: certificate})
 		}
 		return
 	}

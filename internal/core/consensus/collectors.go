@@ -17,18 +17,39 @@ const (
 // addSiteCollectors returns the peers of collectors, and one more at each site if there are several. A vote step then
 // takes one long hop instead of two.
 func (e *environment) addSiteCollectors(collectors []int, position Position) []transport.PeerID {
-	peers := e.getPeersOf(collectors)
-	for _, peer := range e.config.GetSiteCollectors(position) {
-		if !slices.Contains(peers, peer) {
-			peers = append(peers, peer)
-		}
+	if e.isGrouped() {
+		return e.getPeersOf(collectors)
 	}
-	return peers
+	return appendMissing(e.getPeersOf(collectors), e.config.GetSiteCollectors(position)...)
 }
 
 // getVoteRecipients returns the peers for attempt number retryCount of a vote of the current round. Retries
 // pass over the validators that this node has no link to.
 func (e *environment) getVoteRecipients(retryCount int) []transport.PeerID {
+	switch {
+	case !e.isGrouped():
+		return e.getDirectRecipients(retryCount)
+	case retryCount == 0:
+		return e.getPeersOf(e.getOwnAggregators(aggregatorCount))
+	}
+	peers := e.getPeersOf(e.getOwnAggregators(retryAggregatorCount))
+	if retryCount >= firstDirectRetry {
+		peers = appendMissing(peers, e.getDirectRecipients(retryCount-firstDirectRetry+1)...)
+	}
+	return peers
+}
+
+// appendMissing appends those of added that values lacks.
+func appendMissing[T comparable](values []T, added ...T) []T {
+	for _, value := range added {
+		if !slices.Contains(values, value) {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+func (e *environment) getDirectRecipients(retryCount int) []transport.PeerID {
 	count := e.config.Timing.CollectorCount
 	if retryCount == 0 {
 		return e.addSiteCollectors(e.view.GetCollectors(e.round.number, count), e.getPosition())
@@ -44,9 +65,11 @@ func (e *environment) getVoteRecipients(retryCount int) []transport.PeerID {
 }
 
 // publishAsCollector sends a certificate to everyone if rank is that of a first collector, and otherwise to this node's
-// site if it collects for that. It returns false if neither holds.
+// site if it collects for that. It returns false if neither holds, and in a large set, whose certificates are relayed.
 func (e *environment) publishAsCollector(message Message, rank int, position Position) bool {
 	switch {
+	case e.isGrouped():
+		return false
 	case rank >= 0:
 		e.sendAsCollector(message, rank)
 	case slices.Contains(e.config.GetSiteCollectors(position), e.config.Self):

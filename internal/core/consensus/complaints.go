@@ -32,6 +32,7 @@ type complaintCollector struct {
 	guard        *signingGuard
 	timer        *roundTimer
 	lag          *lagRecovery
+	aggregator   *voteAggregator
 	votes        *voteCollector
 
 	// certified holds the quorums' complaints that no block has recorded, one for each firm.
@@ -130,8 +131,11 @@ func (c *complaintCollector) sendComplaint(accused turn, collectors []int) {
 }
 
 // getComplaintCollectors returns the collectors of a retried vote, since the first ones may be the proposer's accomplices,
-// and the proposer of nextRound, who can record the complaint first.
+// and the proposer of nextRound, who can record the complaint first. In a large set it returns the aggregators.
 func (c *complaintCollector) getComplaintCollectors(nextRound types.Round) []int {
+	if c.isGrouped() {
+		return c.getOwnAggregators(retryAggregatorCount)
+	}
 	collectors := c.view.GetCollectors(c.round.number, retryCollectorFactor*c.config.Timing.CollectorCount)
 	if successor := c.view.GetProposer(nextRound); !slices.Contains(collectors, successor) {
 		collectors = append(collectors, successor)
@@ -139,14 +143,15 @@ func (c *complaintCollector) getComplaintCollectors(nextRound types.Round) []int
 	return collectors
 }
 
-// handleComplaint collects a validator's own complaint, or keeps a quorum's for this node's next block.
+// handleComplaint collects a validator's own complaint or a group's sum, or keeps a quorum's for this node's next block.
 func (c *complaintCollector) handleComplaint(peer transport.PeerID, complaint types.Complaint) {
 	if complaint.Height == c.view.GetHeight()+1 {
 		c.lag.deferMessage(peer, Position{Height: complaint.Height}, &ComplaintMessage{Complaint: complaint})
 	}
 	validators := c.view.Validators
 	vote := types.SignedStatement{Aggregate: complaint.Aggregate}
-	index, isVoter := findVoter(validators, peer, vote)
+	_, isOwn := c.findSender(validators, peer, vote, false)
+	index, isVoter := c.findSender(validators, peer, vote, !isOwn)
 	if isVoter && complaint.Height == c.view.GetHeight() {
 		c.requesters.Add(index)
 	}
@@ -155,18 +160,23 @@ func (c *complaintCollector) handleComplaint(peer transport.PeerID, complaint ty
 	}
 	if isVoter {
 		if votes := c.openComplaintTally(complaint); votes != nil {
-			votes.addVote(index, vote)
+			c.aggregator.countVote(votes, index, &VoteMessage{Vote: vote, IsSum: !isOwn})
 			if certificate := votes.buildCertificate(vote.Statement); certificate != nil {
 				complaint.Aggregate = certificate.Aggregate
 				c.certified = append(c.certified, complaint)
-				c.sendToAll(&ComplaintMessage{Complaint: complaint})
+				if message := (&ComplaintMessage{Complaint: complaint}); c.isGrouped() {
+					c.relayToGroups(message, true)
+				} else {
+					c.sendToAll(message)
+				}
 			}
 		}
-	} else if complaint.Height >= c.validatorsSeenFrom {
+	} else if complaint.Height >= c.validatorsSeenFrom && (!c.isGrouped() || validators.IsQuorum(validators.SumPower(complaint.Aggregate.Signers))) {
 		if complaint.VerifyQuorum(c.config.Scheme, c.view.ChainID, validators) != nil {
 			c.filter.distrustPeer(peer)
 		} else {
 			c.certified = append(c.certified, complaint)
+			c.relayToGroups(&ComplaintMessage{Complaint: complaint}, false)
 		}
 	}
 }
@@ -215,6 +225,9 @@ func (c *complaintCollector) forwardProposal() {
 	recipients = slices.AppendSeq(recipients, c.votes.getTimedOut().GetIndexes())
 	if c.isJudged && !c.isOffered {
 		recipients, c.isOffered = append(recipients, c.getComplaintCollectors(c.round.number+1)...), true
+		if c.isAggregator() {
+			recipients = append(recipients, c.getCommittee()...)
+		}
 	}
 	recipients = slices.DeleteFunc(recipients, func(index int) bool {
 		isServed := c.forwardedTo.Contains(index)
@@ -222,6 +235,6 @@ func (c *complaintCollector) forwardProposal() {
 		return isServed || index == round.proposer
 	})
 	forwarded := *round.proposal
-	forwarded.IsForwarded = true
+	forwarded.IsForwarded, forwarded.IsRelayed = true, false
 	c.sendToIndexes(recipients, &forwarded)
 }

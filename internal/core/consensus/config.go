@@ -78,6 +78,8 @@ type Config struct {
 type Timing struct {
 	// CollectorCount is the number of validators to which a vote is sent first.
 	CollectorCount int
+	// MaxUngroupedValidators is the size of the largest set whose votes go straight to the collectors. See groups.go.
+	MaxUngroupedValidators int
 	// ProposalTimeout is how long after a block is due round 0 waits for it and all its parts. It also bounds the wait
 	// for the answer to a proposerProbe.
 	ProposalTimeout time.Duration
@@ -94,7 +96,8 @@ type Timing struct {
 // NewDefaultTiming returns the timing of a local network. The machine adds the measured round trips.
 func NewDefaultTiming() Timing {
 	return Timing{
-		CollectorCount: 3, ProposalTimeout: 400 * time.Millisecond, DecisionTimeout: 2 * time.Second,
+		CollectorCount: 3, MaxUngroupedValidators: transport.MaxDirectFanout,
+		ProposalTimeout: 400 * time.Millisecond, DecisionTimeout: 2 * time.Second,
 		RetryDelay: 400 * time.Millisecond, LockWait: 40 * time.Millisecond, FenceGracePeriod: time.Second,
 	}
 }

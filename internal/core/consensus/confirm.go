@@ -17,6 +17,12 @@ const (
 	maxConfirmCollections = 64
 	// maxParticipationLag is how long after the quorum a confirm still counts as presence.
 	maxParticipationLag = 250 * time.Millisecond
+	// participationDelay is how long after the quorum a large set's collector passes on the confirms with the late ones.
+	participationDelay = 150 * time.Millisecond
+	// maxParticipationCount certificates of one height come from a collector: the first, and the one with the late confirms.
+	maxParticipationCount = 2
+	// groupedRequestCount is the number of requests that a large set sends to its aggregators and collectors.
+	groupedRequestCount = 2
 	// minConfirmRequestGap coalesces requests for one height.
 	minConfirmRequestGap = 100 * time.Millisecond
 	// A peer gets confirmAnswerBurst answers at once, and then one for each confirmAnswerCost.
@@ -33,6 +39,15 @@ type confirmCollection struct {
 	requestCount  int
 	nextRequestAt time.Duration
 	certifiedAt   time.Duration
+	// In a large set, participation is the verified certificate with the most signers. participationCounts counts the further ones of each peer.
+	participation       *types.Aggregate
+	participationCounts map[transport.PeerID]int
+}
+
+// confirmTask is work on a collection that is due at a later time.
+type confirmTask struct {
+	dueAt time.Duration
+	run   func()
 }
 
 // confirmCollector signs, collects and serves the confirms of committed heights (rule 5).
@@ -41,11 +56,35 @@ type confirmCollector struct {
 	filter       *peerFilter
 	tallyFactory *tallyFactory
 	guard        *signingGuard
+	timer        *roundTimer
 	lag          *lagRecovery
+	presence     *presenceTracker
+	aggregator   *voteAggregator
 	proposer     *proposerRole
 
 	collections map[types.Height]*confirmCollection
 	budgets     map[transport.PeerID]ratelimit.Bucket
+	tasks       []confirmTask
+}
+
+func (c *confirmCollector) runDueTasks(now time.Duration) {
+	tasks := c.tasks
+	c.tasks = nil
+	for _, task := range tasks {
+		if now >= task.dueAt {
+			task.run()
+		} else {
+			c.tasks = append(c.tasks, task)
+		}
+	}
+}
+
+func (c *confirmCollector) getConfirmDeadline() time.Duration {
+	deadline := never
+	for _, task := range c.tasks {
+		deadline = min(deadline, task.dueAt)
+	}
+	return deadline
 }
 
 // openCollection returns the collection of confirmation's height.
@@ -59,7 +98,7 @@ func (c *confirmCollector) openCollection(confirmation Confirmation) *confirmCol
 	if len(c.collections) >= maxConfirmCollections {
 		delete(c.collections, slices.Min(slices.Collect(maps.Keys(c.collections))))
 	}
-	c.collections[height] = &confirmCollection{Confirmation: confirmation, votes: c.tallyFactory.newTally(confirmation.Validators), publisherRank: -1}
+	c.collections[height] = &confirmCollection{Confirmation: confirmation, votes: c.tallyFactory.newTally(confirmation.Validators), publisherRank: -1, participationCounts: map[transport.PeerID]int{}}
 	return c.collections[height]
 }
 
@@ -71,17 +110,37 @@ func (c *confirmCollector) confirmParent(parent *Confirmation) {
 	if parent == nil {
 		return
 	}
-	collection := c.openCollection(*parent)
-	collectors := c.view.GetParentConfirmCollectors(c.config.Timing.CollectorCount)
-	collection.publisherRank = slices.Index(collectors, c.selfIndex)
+	collection, count := c.openCollection(*parent), c.config.Timing.CollectorCount
+	collectors := c.view.GetParentConfirmCollectors(retryCollectorFactor * count)
+	collectors, retryCollectors := collectors[:min(count, len(collectors))], collectors[min(count, len(collectors)):]
 	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet.
-	if (Position{Height: c.view.GetHeight()}).IsFencedBy(c.guard.fence) {
+	isFenced := (Position{Height: c.view.GetHeight()}).IsFencedBy(c.guard.fence)
+	isGrouped := c.isGroupedSet(parent.Validators)
+	if isGrouped {
+		collectors, retryCollectors = c.getOwnAggregators(aggregatorCount), c.getOwnAggregators(retryAggregatorCount)
+	} else if collection.publisherRank = slices.Index(collectors, c.selfIndex); isFenced {
 		collectors = slices.DeleteFunc(collectors, func(index int) bool { return index == c.view.GetProposer(0) || index == c.view.GetProposer(1) })
 	}
-	if vote, isSigned := c.signConfirm(collection.Confirmation); isSigned {
-		c.sendToPeers(c.addSiteCollectors(collectors, Position{Height: height + 1}), &VoteMessage{Vote: vote})
-		c.handleConfirmVote(c.config.Self, &VoteMessage{Vote: vote})
+	vote, isSigned := c.signConfirm(collection.Confirmation)
+	if !isSigned {
+		return
 	}
+	// The sum of a group reaches the proposers, so it gets a fenced confirm only if the certificate needs that.
+	if !isGrouped || !isFenced {
+		c.sendConfirm(c.addSiteCollectors(collectors, Position{Height: height + 1}), &VoteMessage{Vote: vote})
+	}
+	// The retry happens once. RequestConfirm does the rest.
+	retryPeers := c.getPeersOf(retryCollectors)
+	c.tasks = append(c.tasks, confirmTask{c.getNow() + c.timer.getFirstRetryDelay(), func() {
+		if collection.Certificate == nil {
+			c.sendConfirm(retryPeers, &VoteMessage{Vote: vote, IsRetry: true})
+		}
+	}})
+}
+
+func (c *confirmCollector) sendConfirm(peers []transport.PeerID, message *VoteMessage) {
+	c.sendToPeers(peers, message)
+	c.handleConfirmVote(c.config.Self, message)
 }
 
 func (c *confirmCollector) signConfirm(confirmation Confirmation) (types.SignedStatement, bool) {
@@ -105,47 +164,103 @@ func (c *confirmCollector) handleConfirmVote(peer transport.PeerID, message *Vot
 	if collection == nil || message.Vote.Statement != collection.Statement {
 		return
 	}
-	index, isVoter := findVoter(collection.Validators, peer, message.Vote)
-	if !isVoter {
+	index, isSender := c.findSender(collection.Validators, peer, message.Vote, message.IsSum)
+	if !isSender {
 		return
+	}
+	if collection.Certificate != nil && message.IsRetry {
+		c.answerRequest(peer, collection.Confirmation)
 	}
 	// Votes after the quorum are kept, because participation data lists every signer. A validator far
 	// behind the quorum stays absent: as a proposer or relay it would delay everyone.
 	if collection.Certificate != nil && c.getNow() > collection.certifiedAt+maxParticipationLag {
 		return
 	}
-	collection.votes.addVote(index, message.Vote)
+	c.aggregator.countVote(collection.votes, index, message)
 	if collection.Certificate != nil {
 		// With every expected signer in, the participation data is built now instead of when the block is due.
-		if c.proposer.isProposing() && collection.votes.voters.GetCount() >= collection.Validators.GetCount()-c.view.Absent.GetCount() {
+		if c.proposer.isProposing() && collection.votes.getSignerCount(collection.Statement) >= collection.Validators.GetCount()-c.view.Absent.GetCount() {
 			c.getParticipation()
 		}
 		return
 	}
 	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {
-		if collection.requestCount == 0 || collection.publisherRank >= 0 {
-			c.publishAsCollector(&CertificateMessage{Certificate: *certificate}, collection.publisherRank, Position{Height: certificate.Height + 1})
+		published := &CertificateMessage{Certificate: *certificate}
+		switch {
+		case c.isGroupedSet(collection.Validators):
+		case collection.requestCount > 0 && collection.publisherRank < 0:
+		case !c.publishAsCollector(published, collection.publisherRank, Position{Height: certificate.Height + 1}) && message.IsRetry:
+			c.sendToAll(published)
 		}
 		c.observeVerified(c.config.Self, *certificate, collection.Validators)
-		c.recordConfirm(collection, certificate.Aggregate)
+		c.recordConfirm(collection, *certificate)
 	}
 }
 
 func (c *confirmCollector) handleConfirmCertificate(peer transport.PeerID, certificate types.SignedStatement) {
 	collection := c.findCollection(peer, certificate.Statement, &CertificateMessage{Certificate: certificate})
-	if collection != nil && collection.Certificate == nil && certificate.Statement == collection.Statement &&
-		c.filter.verifyCertificate(peer, certificate, collection.Validators) {
-		// Otherwise a node without a link to the fastest collector would get the certificate from none.
-		if collection.publisherRank >= 0 {
-			c.sendAsCollector(&CertificateMessage{Certificate: certificate}, collection.publisherRank)
-		}
-		c.recordConfirm(collection, certificate.Aggregate)
+	if collection == nil || certificate.Statement != collection.Statement || (collection.Certificate != nil && !c.admitParticipation(peer, collection, certificate)) ||
+		!c.filter.verifyCertificate(peer, certificate, collection.Validators) {
+		return
 	}
+	if collection.Certificate != nil {
+		c.recordParticipation(collection, certificate)
+		return
+	}
+	// Otherwise a node without a link to the fastest collector would get the certificate from none.
+	if collection.publisherRank >= 0 {
+		c.sendAsCollector(&CertificateMessage{Certificate: certificate}, collection.publisherRank)
+	}
+	c.recordConfirm(collection, certificate)
 }
 
-func (c *confirmCollector) recordConfirm(collection *confirmCollection, certificate types.Aggregate) {
-	collection.Certificate, collection.certifiedAt = &certificate, c.getNow()
-	c.emitEffect(Confirmed{Height: collection.Statement.Height, Certificate: certificate})
+func (c *confirmCollector) recordConfirm(collection *confirmCollection, certificate types.SignedStatement) {
+	collection.Certificate, collection.certifiedAt = &certificate.Aggregate, c.getNow()
+	// An older certificate has been collected on request, and the others do not wait for it.
+	if c.isGroupedSet(collection.Validators) && certificate.Height+recentConfirmHeights >= c.view.GetHeight() {
+		c.relayToGroups(&CertificateMessage{Certificate: certificate}, false)
+		c.recordParticipation(collection, certificate)
+		c.scheduleParticipation(collection)
+	}
+	c.emitEffect(Confirmed{Height: certificate.Height, Certificate: certificate.Aggregate})
+}
+
+// scheduleParticipation makes a collector of a large set give the coming proposers the certificate with its late signers,
+// which they would otherwise collect from every validator.
+func (c *confirmCollector) scheduleParticipation(collection *confirmCollection) {
+	if collection.Statement.Height+1 != c.view.GetHeight() || !c.isCommitteeMember(c.selfIndex) {
+		return
+	}
+	proposers := c.getPeersOf(appendMissing(nil, c.view.GetProposer(0), c.view.GetProposer(1), c.presence.predictReporter()))
+	c.tasks = append(c.tasks, confirmTask{c.getNow() + participationDelay, func() {
+		if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil && c.isGroupedSet(collection.Validators) {
+			c.recordParticipation(collection, *certificate)
+			c.sendToPeers(proposers, &CertificateMessage{Certificate: *certificate})
+		}
+	}})
+}
+
+// admitParticipation reports whether a further certificate is worth its check: this node is a coming proposer that needs the
+// late signers, and peer is a member of the committee.
+func (c *confirmCollector) admitParticipation(peer transport.PeerID, collection *confirmCollection, certificate types.SignedStatement) bool {
+	sender, isValidator := c.view.Validators.FindNodeKey(peer)
+	isAdmitted := isValidator && c.isGroupedSet(collection.Validators) && collection.hasFewerSigners(certificate) && c.isCommitteeMember(sender) &&
+		(len(c.presence.polls) > 0 || c.selfIndex == c.view.GetProposer(0) || c.selfIndex == c.view.GetProposer(1)) &&
+		collection.participationCounts[peer] < maxParticipationCount
+	if isAdmitted {
+		collection.participationCounts[peer]++
+	}
+	return isAdmitted
+}
+
+func (c *confirmCollection) hasFewerSigners(certificate types.SignedStatement) bool {
+	return c.participation == nil || c.participation.Signers.GetCount() < certificate.Signers.GetCount()
+}
+
+func (c *confirmCollector) recordParticipation(collection *confirmCollection, certificate types.SignedStatement) {
+	if c.presence.recordConfirmSigners(certificate); collection.hasFewerSigners(certificate) {
+		collection.participation = &certificate.Aggregate
+	}
 }
 
 func (c *confirmCollector) getParticipation() *types.Aggregate {
@@ -154,10 +269,10 @@ func (c *confirmCollector) getParticipation() *types.Aggregate {
 	if collection == nil || c.view.Parameters.EpochLength.IsFirstHeight(height) {
 		return nil
 	}
-	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {
+	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil && collection.hasFewerSigners(*certificate) {
 		return &certificate.Aggregate
 	}
-	return nil
+	return collection.participation
 }
 
 func (c *confirmCollector) requestConfirm(height types.Height) {
@@ -183,6 +298,10 @@ func (c *confirmCollector) collectAgain(collection *confirmCollection) {
 			_, isMember := collection.Validators.FindNodeKey(peer)
 			return isMember
 		})...)
+	}
+	if peers = c.selectPeerWindow(peers, collection.requestCount); c.isGrouped() && collection.requestCount < groupedRequestCount {
+		collectors := c.getCommitteeCollectors(Position{Height: height + 1, Round: types.Round(collection.requestCount)})
+		peers = c.getPeersOf(appendMissing(c.getOwnAggregators(aggregatorCount), collectors...))
 	}
 	collection.requestCount++
 	collection.nextRequestAt = c.getNow() + min(minConfirmRequestGap*time.Duration(collection.requestCount), maxRetryDelay)

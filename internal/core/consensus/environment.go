@@ -17,6 +17,7 @@ type environment struct {
 	effects []Effect
 	// peersByPower lists the view's validators by descending power, then those that are about to join.
 	peersByPower []transport.PeerID
+	roles        groupRoles
 }
 
 func (e *environment) setView(view *schedule.View, parentCommit *types.SignedStatement) {
@@ -27,7 +28,7 @@ func (e *environment) setView(view *schedule.View, parentCommit *types.SignedSta
 	if isNewSet {
 		e.validatorsSeenFrom = view.GetHeight()
 	}
-	e.view, e.parentCommit, e.selfIndex = view, parentCommit, e.findSelf(view.Validators)
+	e.view, e.parentCommit, e.selfIndex, e.roles = view, parentCommit, e.findSelf(view.Validators), groupRoles{}
 }
 
 func (e *environment) emitEffect(effect Effect) { e.effects = append(e.effects, effect) }
@@ -86,7 +87,11 @@ func (e *environment) observeVerified(peer transport.PeerID, statement types.Sig
 
 // observeUnverified shows the evidence layer every statement of a message, whatever its position.
 func (e *environment) observeUnverified(peer transport.PeerID, message Message) {
-	if statement, isFound := FindStatement(e.view.Validators, peer, message); isFound {
+	if proposal, isProposal := message.(*ProposalMessage); isProposal && proposal.IsRelayed && proposal.Manifest.Header.Context == e.view.Context {
+		if known := e.round.proposal; known == nil || known.Signature != proposal.Signature {
+			e.emitEffect(Observe{Peer: peer, Statement: e.getSignedProposal(proposal)})
+		}
+	} else if statement, isFound := FindStatement(e.view.Validators, peer, message); isFound {
 		e.emitEffect(Observe{Peer: peer, Statement: statement})
 	}
 }

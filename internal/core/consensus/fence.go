@@ -81,9 +81,10 @@ func (f *restartFence) retryFence(now time.Duration) {
 		_, hasAnswered := f.answers[peer]
 		return hasAnswered
 	})
-	f.sendToPeers(peers, &PositionRequest{Nonce: f.config.Nonce})
+	attempt := int((now - f.startedAt) / fenceRetryDelay)
+	f.sendToPeers(f.selectPeerWindow(peers, attempt), &PositionRequest{Nonce: f.config.Nonce})
 	if f.isAwaitingFirstRecord() {
-		f.sendToAll(&StatusMessage{Position: f.getPosition()})
+		f.sendToPeers(f.selectPeerWindow(f.getAllPeers(), attempt), &StatusMessage{Position: f.getPosition()})
 	}
 	// A peer whose answer is still ahead is asked for what this node lacks.
 	for _, peer := range f.getAllPeers() {
@@ -116,7 +117,7 @@ func (f *restartFence) applyAnswers() {
 		if answer.admission.Height > f.view.GetHeight() {
 			f.unapplied = append(f.unapplied, answer)
 		} else if f.rules.handleCertificate(answer.peer, answer.admission) {
-			f.sendToAll(&CertificateMessage{Certificate: answer.admission})
+			f.publishMessage(&CertificateMessage{Certificate: answer.admission})
 		}
 	}
 }

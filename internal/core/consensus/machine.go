@@ -36,6 +36,7 @@ type Machine struct {
 	reachability *reachabilityTracker
 	lag          *lagRecovery
 	presence     *presenceTracker
+	aggregator   *voteAggregator
 	votes        *voteCollector
 	rules        *roundRules
 	prober       *prober
@@ -58,7 +59,8 @@ func NewMachine(config Config) *Machine {
 	m.reachability = &reachabilityTracker{environment: shared}
 	m.lag = &lagRecovery{environment: shared, timer: m.timer, deferredCounts: map[transport.PeerID]int{}, lagCheckAt: never}
 	m.presence = &presenceTracker{environment: shared, guard: m.guard, lag: m.lag}
-	m.votes = &voteCollector{environment: shared, tallyFactory: tallies, guard: m.guard, timer: m.timer, lag: m.lag}
+	m.aggregator = &voteAggregator{environment: shared, tallyFactory: tallies}
+	m.votes = &voteCollector{environment: shared, tallyFactory: tallies, aggregator: m.aggregator, guard: m.guard, timer: m.timer, lag: m.lag}
 	m.rules = &roundRules{
 		environment: shared, filter: m.filter, candidates: m.candidates, guard: m.guard,
 		timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, onRound: m.startRound,
@@ -70,14 +72,15 @@ func NewMachine(config Config) *Machine {
 	}
 	m.complaints = &complaintCollector{
 		environment: shared, filter: m.filter, tallyFactory: tallies, candidates: m.candidates, guard: m.guard,
-		timer: m.timer, lag: m.lag, votes: m.votes,
+		timer: m.timer, lag: m.lag, aggregator: m.aggregator, votes: m.votes,
 	}
 	m.proposer = &proposerRole{
 		environment: shared, candidates: m.candidates, guard: m.guard,
 		timer: m.timer, lag: m.lag, presence: m.presence, rules: m.rules,
 	}
 	m.confirms = &confirmCollector{
-		environment: shared, filter: m.filter, tallyFactory: tallies, guard: m.guard, lag: m.lag, proposer: m.proposer,
+		environment: shared, filter: m.filter, tallyFactory: tallies, guard: m.guard, timer: m.timer, lag: m.lag,
+		presence: m.presence, aggregator: m.aggregator, proposer: m.proposer,
 		collections: map[types.Height]*confirmCollection{}, budgets: map[transport.PeerID]ratelimit.Bucket{},
 	}
 	m.fence = &restartFence{environment: shared, guard: m.guard, lag: m.lag, rules: m.rules, fenceState: newFenceState(config)}
@@ -203,6 +206,8 @@ func (m *Machine) HandleTick() {
 	}
 	m.fence.retryFence(now)
 	m.votes.retryVotes(now)
+	m.aggregator.sendDueSums(now)
+	m.confirms.runDueTasks(now)
 	m.candidates.retryBlockRequests(now)
 	m.lag.checkLag(now)
 	m.prober.sendProbeIfDue(now)
@@ -214,6 +219,7 @@ func (m *Machine) HandleTick() {
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lag.lagCheckAt, m.fence.getFenceDeadline(), m.prober.probe.sendAt, m.votes.getVoteRetryDeadline(), m.candidates.getBlockRequestDeadline(),
 		m.proposer.getProposerDeadline(), m.presence.getPresenceDeadline(), m.complaints.getJudgmentDeadline(), m.timer.roundTripCheckAt)
+	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline())
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.timer.pacer.tokenAt)
 	}
@@ -225,7 +231,7 @@ func (m *Machine) GetDeadline() (time.Duration, bool) {
 
 // applyRules applies every rule whose condition holds, until none does.
 func (m *Machine) applyRules() {
-	for m.replayDeferred() || m.fence.tryCompleteFence() || m.rules.tryCommit() || m.proposer.tryPropose() ||
+	for m.replayDeferred() || m.aggregator.tryDeliverOwnSum() || m.fence.tryCompleteFence() || m.rules.tryCommit() || m.proposer.tryPropose() ||
 		m.rules.tryPrevote() || m.rules.tryPrecommit() || m.complaints.tryJudgeProposer() || m.timeouts.tryTimeout() {
 	}
 	m.complaints.forwardProposal()

@@ -30,6 +30,8 @@ const (
 	presenceRequestKind
 	complaintKind
 	proposalRequestKind
+	sumKind
+	relayedProposalKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -41,6 +43,8 @@ type ProposalMessage struct {
 	Polka *types.Certificate
 	// IsForwarded says that the sender passes on a new block of the proposer that the payload names.
 	IsForwarded bool
+	// IsRelayed says that the sender passes on the round's proposal in a large set. It may not have the block yet.
+	IsRelayed bool
 }
 
 // VoteMessage is its sender's own prevote, precommit, confirm or timeout.
@@ -48,6 +52,8 @@ type VoteMessage struct {
 	Vote types.SignedStatement
 	// IsRetry says that the sender is stuck and expects to be sent what it lacks.
 	IsRetry bool
+	// IsSum says that Vote is instead a verified aggregate of votes of the sender's group.
+	IsSum bool
 }
 
 // CertificateMessage is a quorum's signed statement.
@@ -143,12 +149,19 @@ func (m *AbstentionMessage) Encode() []byte { return m.Position.appendTo([]byte{
 // Encode implements Message.
 func (m *ProposalMessage) Encode() []byte {
 	buffer := append(binary.BigEndian.AppendUint32([]byte{proposalKind}, uint32(m.Round)), m.Signature[:]...)
+	if m.IsRelayed {
+		buffer[0] = relayedProposalKind
+	}
 	return codec.AppendBool(codec.AppendOptional(m.Manifest.AppendTo(buffer), m.Polka), m.IsForwarded)
 }
 
 // Encode implements Message.
 func (m *VoteMessage) Encode() []byte {
-	return codec.AppendBool(m.Vote.AppendTo([]byte{voteKind}), m.IsRetry)
+	buffer := codec.AppendBool(m.Vote.AppendTo([]byte{voteKind}), m.IsRetry)
+	if m.IsSum {
+		buffer[0] = sumKind
+	}
+	return buffer
 }
 
 // Encode implements Message.
@@ -188,14 +201,14 @@ func DecodeMessage(data []byte) (Message, error) { return codec.Decode(data, rea
 
 func readMessage(reader *codec.Reader) Message {
 	switch kind := reader.ReadUint8(); kind {
-	case proposalKind:
-		message := &ProposalMessage{Round: types.Round(reader.ReadUint32())}
+	case proposalKind, relayedProposalKind:
+		message := &ProposalMessage{Round: types.Round(reader.ReadUint32()), IsRelayed: kind == relayedProposalKind}
 		reader.ReadInto(message.Signature[:])
 		message.Manifest, message.Polka = types.ReadManifest(reader), codec.ReadOptional(reader, types.ReadCertificate)
 		message.IsForwarded = reader.ReadBool()
 		return message
-	case voteKind:
-		return &VoteMessage{Vote: types.ReadSignedStatement(reader), IsRetry: reader.ReadBool()}
+	case voteKind, sumKind:
+		return &VoteMessage{Vote: types.ReadSignedStatement(reader), IsRetry: reader.ReadBool(), IsSum: kind == sumKind}
 	case certificateKind:
 		return &CertificateMessage{Certificate: types.ReadSignedStatement(reader)}
 	case lockKind:
@@ -236,17 +249,22 @@ func readMessage(reader *codec.Reader) Message {
 func FindStatement(validators *types.ValidatorSet, peer transport.PeerID, message Message) (statement types.SignedStatement, isFound bool) {
 	switch message := message.(type) {
 	case *VoteMessage:
-		statement = message.Vote
+		// The aggregators have seen the votes of a sum.
+		return message.Vote, !message.IsSum && message.Vote.Type != types.Timeout
 	case *CertificateMessage:
 		statement = message.Certificate
 	case *ProposalMessage:
 		header := &message.Manifest.Header
 		statement.Statement, statement.Signature = header.GetStatement(types.Proposal, message.Round), message.Signature
-		if !message.IsForwarded && header.Context.ValidatorsHash != validators.GetHash() {
+		isPassedOn := message.IsForwarded || message.IsRelayed
+		if message.IsRelayed && message.Polka != nil {
+			return statement, false // Only the schedule names the signer.
+		}
+		if !isPassedOn && header.Context.ValidatorsHash != validators.GetHash() {
 			break // Only the evidence layer has the set of another epoch, in which it looks up peer.
 		}
 		index, isValidator := validators.FindNodeKey(peer)
-		if message.IsForwarded {
+		if isPassedOn {
 			index = int(header.Payload.Proposer)
 		}
 		if !isValidator || index >= validators.GetCount() {

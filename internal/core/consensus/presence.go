@@ -17,6 +17,8 @@ const (
 	minPresenceWait = 750 * time.Millisecond
 	// presenceRequestDelay is the wait after which it asks those that are still missing. It leaves a round trip.
 	presenceRequestDelay = 300 * time.Millisecond
+	// groupedRequestDelay applies in a large set, whose validators announce themselves only by their confirms.
+	groupedRequestDelay = presenceRequestDelay + participationDelay
 )
 
 // presencePoll is the wait for the announcements of height, which this node reports at reportHeight.
@@ -54,20 +56,37 @@ func (t *presenceTracker) announcePresence() {
 	if !t.guard.isVoting() {
 		return
 	}
-	reportHeight := height + t.getPresenceLead()
-	if reporter := t.view.PredictProposer(reportHeight, 0); reporter != t.selfIndex {
+	requestDelay := presenceRequestDelay
+	if t.isGrouped() {
+		requestDelay = groupedRequestDelay
+	}
+	if reporter := t.predictReporter(); reporter == t.selfIndex {
+		t.polls = append(t.polls, presencePoll{height, height + t.getPresenceLead(), now, now + requestDelay})
+	} else if !t.isGrouped() {
 		t.sendToPeer(t.getPeer(reporter), &PresenceMessage{Height: height})
-	} else {
-		t.polls = append(t.polls, presencePoll{height, reportHeight, now, now + presenceRequestDelay})
 	}
 }
 
+// predictReporter returns the proposer that reports who takes part in the current height.
+func (t *presenceTracker) predictReporter() int {
+	return t.view.PredictProposer(t.view.GetHeight()+t.getPresenceLead(), 0)
+}
+
 // requestPresence asks the validators that are missing. Faulty proposers may have kept the last blocks from them.
+// In a large set it asks none that is absent already, and makes no report without a confirm certificate.
 func (t *presenceTracker) requestPresence(now time.Duration) {
+	validators := t.view.Validators
+	t.polls = slices.DeleteFunc(t.polls, func(poll presencePoll) bool {
+		return t.isGrouped() && now >= poll.requestAt && !validators.IsQuorum(validators.GetTotalPower()-validators.SumPower(t.selectMissing(poll.height)))
+	})
 	for index := range t.polls {
 		if poll := &t.polls[index]; now >= poll.requestAt {
 			poll.requestAt = never
-			t.sendToIndexes(slices.Collect(t.selectMissing(poll.height).GetIndexes()), &PresenceRequest{Height: poll.height})
+			missing := slices.Collect(t.selectMissing(poll.height).GetIndexes())
+			if t.isGrouped() {
+				missing = slices.DeleteFunc(missing, t.view.Absent.Contains)
+			}
+			t.sendToIndexes(missing, &PresenceRequest{Height: poll.height})
 		}
 	}
 }
@@ -96,6 +115,13 @@ func (t *presenceTracker) handlePresenceRequest(peer transport.PeerID, height ty
 func (t *presenceTracker) recordPresence(peer transport.PeerID, height types.Height) {
 	if index, isValidator := t.view.Validators.FindNodeKey(peer); isValidator {
 		t.heights[index] = max(t.heights[index], height)
+	}
+}
+
+// recordConfirmSigners takes a verified confirm certificate of the current set.
+func (t *presenceTracker) recordConfirmSigners(certificate types.SignedStatement) {
+	for index := range certificate.Signers.GetIndexes() {
+		t.heights[index] = max(t.heights[index], certificate.Height+1)
 	}
 }
 

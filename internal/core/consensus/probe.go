@@ -111,7 +111,7 @@ func (p *prober) probeComingProposers() {
 }
 
 func (p *prober) probeValidator(index int) {
-	if index == p.selfIndex || !p.isReachable(index) {
+	if index == p.selfIndex || !p.isReachable(index) || p.isGrouped() {
 		return
 	}
 	peer, now := p.getPeer(index), p.getNow()

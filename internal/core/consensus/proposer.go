@@ -44,7 +44,7 @@ func (r *proposerRole) startProposing() {
 	}
 	if r.round.number > 0 {
 		// A collector may have withheld the certificate from validators that it means to lock late.
-		r.sendToAll(&CertificateMessage{Certificate: *r.round.admission})
+		r.publishMessage(&CertificateMessage{Certificate: *r.round.admission})
 	}
 }
 
@@ -115,7 +115,7 @@ func (r *proposerRole) tryPropose() bool {
 // hasAllLocks does not wait for a disconnected validator, which could not receive the proposal either.
 func (r *proposerRole) hasAllLocks() bool {
 	for index := range r.view.Validators.GetCount() {
-		if !r.state.reportedLocks.Contains(index) && r.isReachable(index) {
+		if !r.state.reportedLocks.Contains(index) && r.isReachable(index) && r.isLockReporter(index) {
 			return false
 		}
 	}
@@ -146,13 +146,13 @@ func (r *proposerRole) proposeBlock(manifest *types.Manifest, polka *types.Certi
 	}
 	message := &ProposalMessage{Round: r.round.number, Signature: proposal.Signature, Manifest: manifest, Polka: polka}
 	r.sendParentCommit()
-	r.sendToAll(message)
+	r.publishMessage(message)
 	r.rules.handleProposal(r.config.Self, message)
 }
 
 // sendParentCommit sends the parent's commit certificate to the validators that have not confirmed the parent.
 func (r *proposerRole) sendParentCommit() {
-	if r.round.number == 0 && r.parentCommit != nil {
+	if r.round.number == 0 && r.parentCommit != nil && !r.isGrouped() {
 		r.sendToIndexes(slices.Collect(r.presence.selectMissing(r.view.GetHeight()).GetIndexes()), &CertificateMessage{Certificate: *r.parentCommit})
 	}
 }

@@ -59,7 +59,7 @@ func (t *reachabilityTracker) isRunning(index int) bool {
 
 // requestProposal asks the collectors to forward the proposal of a running proposer that this node has no link to.
 func (t *reachabilityTracker) requestProposal() {
-	if proposer := t.round.proposer; t.selfIndex >= 0 && !t.isReachable(proposer) && t.isRunning(proposer) {
+	if proposer := t.round.proposer; t.selfIndex >= 0 && !t.isGrouped() && !t.isReachable(proposer) && t.isRunning(proposer) {
 		t.sendToPeers(t.getVoteRecipients(0), &ProposalRequest{Position: t.getPosition()})
 	}
 }

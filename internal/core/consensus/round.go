@@ -44,7 +44,7 @@ func (r *roundRules) enterRound(number types.Round, admission *types.SignedState
 		r.emitEffect(LoadLockedBlock{Lock: lock.Statement})
 	}
 	r.reachability.requestProposal()
-	if number > 0 && r.selfIndex >= 0 && r.selfIndex != r.round.proposer {
+	if number > 0 && r.selfIndex >= 0 && r.selfIndex != r.round.proposer && r.isLockReporter(r.selfIndex) {
 		r.sendToIndexes([]int{r.round.proposer}, &LockMessage{Position: r.getPosition(), Admission: *admission, Lock: r.height.lock})
 	}
 }
@@ -64,7 +64,7 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 	// Only the proposer's own new block is forwarded. A re-proposal without its polka would be refused, and blame the proposer.
 	isFromProposer := peer == r.getPeer(r.round.proposer)
 	isForwarded := message.IsForwarded && message.Polka == nil && int(header.Payload.Proposer) == r.round.proposer
-	if position != r.getPosition() || (!isFromProposer && !isForwarded) || header.Context != r.view.Context {
+	if position != r.getPosition() || (!isFromProposer && !isForwarded && !r.isUsableRelay(message)) || header.Context != r.view.Context {
 		return
 	}
 	// The round's proposal is the first one. A repeat of it may only add the polka.
@@ -85,6 +85,7 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 	}
 	r.observeVerified(peer, proposal, r.view.Validators)
 	r.round.proposal, r.round.payloadHash = message, header.Payload.GetHash()
+	r.relayProposal()
 	if r.height.commit == nil {
 		r.height.seenAt = r.getNow()
 	}
@@ -92,6 +93,10 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
 	r.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
 		r.candidates.breaksInclusionRule(&BlockCheck{OmitsEvidence: r.config.RequiresEvidence(r.view)})
+	// A relay gets the parts no sooner than this node.
+	if message.IsRelayed && message.Polka == nil {
+		peer, isFromProposer = r.getPeer(r.round.proposer), true
+	}
 	if !r.round.isProposalRefused {
 		r.candidates.loadBlock(peer, message.Manifest, message.Polka == nil && isFromProposer)
 	}
@@ -115,8 +120,8 @@ func (r *roundRules) verifyProposal(proposal types.SignedStatement, participatio
 	return r.config.Scheme.Verify(check)
 }
 
-func (r *roundRules) getSignedProposal(message *ProposalMessage) types.SignedStatement {
-	signers := types.NewBitmap(r.view.Validators.GetCount(), r.view.GetProposer(message.Round))
+func (s *decisionState) getSignedProposal(message *ProposalMessage) types.SignedStatement {
+	signers := types.NewBitmap(s.view.Validators.GetCount(), s.view.GetProposer(message.Round))
 	return types.SignedStatement{
 		Statement: message.Manifest.Header.GetStatement(types.Proposal, message.Round),
 		Aggregate: types.Aggregate{Signers: signers, Signature: message.Signature},

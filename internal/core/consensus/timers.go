@@ -123,7 +123,7 @@ func (t *roundTimer) measureQuorumRoundTrip() (roundTrip time.Duration) {
 			break
 		}
 	}
-	return roundTrip
+	return t.addGroupDelay(roundTrip)
 }
 
 // includeProposerRoundTrip returns the round trip on which the round's timers are based.

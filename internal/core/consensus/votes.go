@@ -25,6 +25,7 @@ type ownVote struct {
 type voteCollector struct {
 	*environment
 	tallyFactory *tallyFactory
+	aggregator   *voteAggregator
 	guard        *signingGuard
 	timer        *roundTimer
 	lag          *lagRecovery
@@ -64,14 +65,17 @@ func (c *voteCollector) castVote(statement types.Statement) {
 	if !isSigned {
 		return
 	}
-	own := &ownVote{vote: vote, retryAt: c.getNow() + c.config.Timing.RetryDelay + c.timer.getNetworkDelay()}
+	own := &ownVote{vote: vote, retryAt: c.getNow() + c.timer.getFirstRetryDelay()}
 	recipients := c.getVoteRecipients(0)
-	if !c.guard.canVote() {
+	if !c.guard.canVote() && !c.isGrouped() {
 		// Everyone learns of a fenced validator, so that a round which needs its vote ends at once.
 		recipients = getPeers(c.view.Validators)
 	} else if statement.Type == types.Timeout {
 		// The first collectors may be why the round has failed.
 		recipients = c.getVoteRecipients(1)
+		if !c.isGrouped() { // The next proposer then needs no collector.
+			recipients = appendMissing(recipients, c.getPeer(c.view.GetProposer(c.round.number+1)))
+		}
 	}
 	c.ownVotes[statement.Type] = own
 	c.observeVerified(c.config.Self, vote, c.view.Validators)
@@ -108,7 +112,7 @@ func (c *voteCollector) retryVotes(now time.Duration) {
 // resendVotes sends a new link the pending votes that it may have missed.
 func (c *voteCollector) resendVotes(peer transport.PeerID) {
 	for _, own := range c.getPendingVotes() {
-		if own.retryCount > 0 || !c.guard.canVote() || slices.Contains(c.getVoteRecipients(0), peer) {
+		if (!c.isGrouped() && (own.retryCount > 0 || !c.guard.canVote())) || slices.Contains(c.getVoteRecipients(0), peer) {
 			c.sendToPeer(peer, &VoteMessage{Vote: own.vote, IsRetry: true})
 		}
 	}
@@ -116,7 +120,7 @@ func (c *voteCollector) resendVotes(peer transport.PeerID) {
 
 func (c *voteCollector) shortenRetryDelays(now time.Duration) {
 	for _, own := range c.getPendingVotes() {
-		own.retryAt = min(own.retryAt, now+c.config.Timing.RetryDelay+c.timer.getNetworkDelay())
+		own.retryAt = min(own.retryAt, now+c.timer.getFirstRetryDelay())
 	}
 }
 
@@ -161,8 +165,8 @@ func (c *voteCollector) handleCurrentVote(peer transport.PeerID, message *VoteMe
 			c.sendMissingCertificates(peer, Position{vote.Height, vote.Round})
 		}
 	}
-	index, isVoter := findVoter(c.view.Validators, peer, vote)
-	if known != nil || !isVoter || vote.Round+1 < c.round.number {
+	index, isSender := c.findSender(c.view.Validators, peer, vote, message.IsSum)
+	if known != nil || !isSender || vote.Round+1 < c.round.number {
 		return
 	}
 	key := tallyKey{vote.Type, vote.Round}
@@ -170,7 +174,7 @@ func (c *voteCollector) handleCurrentVote(peer transport.PeerID, message *VoteMe
 		c.tallies[key] = c.tallyFactory.newTally(c.view.Validators)
 	}
 	votes := c.tallies[key]
-	votes.addVote(index, vote)
+	c.aggregator.countVote(votes, index, message)
 	if !c.isCertificateNew(vote.Statement) {
 		return
 	}
@@ -192,10 +196,9 @@ func (c *voteCollector) publishCertificate(certificate types.SignedStatement, vo
 	c.observeVerified(c.config.Self, certificate, votes.validators)
 }
 
-func (c *voteCollector) canTimeOut() bool { return c.guard.isActive() && !c.hasVoted(types.Timeout) }
-
-// findVoter returns the index of peer in validators, if vote is that validator's own.
-func findVoter(validators *types.ValidatorSet, peer transport.PeerID, vote types.SignedStatement) (int, bool) {
-	index, isValidator := validators.FindNodeKey(peer)
-	return index, isValidator && vote.Signers.GetCount() == 1 && vote.Signers.Contains(index)
+// getFirstRetryDelay returns how long a vote waits for its certificate before it goes to more collectors.
+func (t *roundTimer) getFirstRetryDelay() time.Duration {
+	return t.config.Timing.RetryDelay/2 + t.getNetworkDelay()
 }
+
+func (c *voteCollector) canTimeOut() bool { return c.guard.isActive() && !c.hasVoted(types.Timeout) }

@@ -53,7 +53,7 @@ var mutants = []mutant{
 
 	{"late polka changes the lock", simulator, []patch{{certificatesFile, "r.height.polkas = slices.Insert(r.height.polkas, index, polka)", "r.height.polkas = slices.Insert(r.height.polkas, index, polka)\nif r.height.lock == nil || polka.Round > r.height.lock.Round {\nr.height.lock = &polka\n}"}}},
 	{"proposer does not send the admitting certificate", simulator, []patch{
-		{proposerFile, "r.sendToAll(&CertificateMessage{Certificate: *r.round.admission})", ""},
+		{proposerFile, "r.publishMessage(&CertificateMessage{Certificate: *r.round.admission})", ""},
 	}},
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},

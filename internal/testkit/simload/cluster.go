@@ -35,6 +35,10 @@ type Options struct {
 	Fault         Fault
 	// CoresPerMachine, unless it is 0, makes signatures, rows and messages take processor time.
 	CoresPerMachine int
+	// PairingTime is the processor time of a check of consensus signatures. Each row takes that of ExtraRowCount further
+	// ones, so that a small load can stand for one that is too large to simulate on many validators.
+	PairingTime   time.Duration
+	ExtraRowCount int
 	// The last SlowMachineCount machines take four times as long.
 	SlowMachineCount int
 	// SkipsAdmission makes every entry node submit each batch at once, as a faulty one can.
@@ -55,6 +59,9 @@ type Node struct {
 	pending []*submission
 	// messageCount counts the messages sent and received.
 	messageCount int
+	pairingCount int
+	// cpuTime is the processor time so far.
+	cpuTime time.Duration
 	entryState
 }
 
@@ -150,7 +157,7 @@ func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location 
 		panic(fmt.Sprintf("cannot create the signer record of validator %d: %v", index, err))
 	}
 	config := replica.Config{
-		Genesis: c.Chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
+		Genesis: c.Chain.Genesis, Scheme: countingScheme{node: started}, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.Chain.OpenAccountsFile()), nil },
 		FS:               disk, DataDirectory: dataDirectory, Network: started.Endpoint, NewLoop: started.newLoop,
 		Store: storeOptions, SnapshotInterval: 1 << 30,
@@ -177,7 +184,11 @@ func (c *Cluster) StopNode(stopped *Node) {
 }
 
 func (c *Cluster) interceptMessage(message *simnet.Message) bool {
-	if c.Nodes[message.From.Label].dropsMessage(message) || c.crossesCut(message) {
+	if c.Nodes[message.From.Label].dropsMessage(message) {
+		return false
+	}
+	if c.crossesCut(message) {
+		c.Network.OpenPath(message)
 		return false
 	}
 	if c.chargeMessage(message); c.report != nil {

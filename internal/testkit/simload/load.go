@@ -47,13 +47,15 @@ func (c *Cluster) Run(load Load) (*Report, error) {
 	if load.QuietTransfersPerSecond < 0 || (load.QuietTransfersPerSecond > 0 && len(c.Chain.Genesis.Firms) < 2) {
 		return nil, fmt.Errorf("QuietTransfersPerSecond is %d with %d firms, expected 0, or a positive rate and several firms", load.QuietTransfersPerSecond, len(c.Chain.Genesis.Firms))
 	}
-	if !c.RunUntil(startTimeout, func() bool { return len(c.blockHashes) >= startHeight }) {
+	if !c.waitForStart() {
 		return nil, fmt.Errorf("%d heights were committed in %v, expected %d", len(c.blockHashes), startTimeout, startHeight)
 	}
 	report := newReport(len(c.Nodes), load.Duration)
 	c.submitBatches(load, load.WarmUp)
 	c.report = report
+	c.addCPUTimes(report, -1)
 	c.submitBatches(load, load.Duration)
+	c.addCPUTimes(report, 1)
 	c.report = nil
 	c.RunUntil(drainTimeout, func() bool { return len(report.latencies) == report.BatchCount })
 	slices.Sort(report.latencies)

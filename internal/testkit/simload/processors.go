@@ -3,7 +3,9 @@ package simload
 import (
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // The processor time of a validator's work on an ordinary machine.
@@ -24,17 +26,33 @@ func (c *Cluster) attachProcessor(n *Node, options *Options) {
 	if machine >= options.getMachineCount()-options.SlowMachineCount {
 		factor = slowMachineFactor
 	}
-	var chargedTime time.Duration
 	n.Process.Processor = c.processors[machine]
 	n.Process.TakeCPUTime = func() time.Duration {
-		previousTime := chargedTime
-		chargedTime = signatureTime*time.Duration(n.Signatures.GetVerifiedCount()) + rowTime*time.Duration(n.GetExecutedRowCount()) +
-			messageTime*time.Duration(n.messageCount)
-		return time.Duration(factor * int64(chargedTime-previousTime))
+		previousTime := n.cpuTime
+		n.cpuTime = signatureTime*time.Duration(n.Signatures.GetVerifiedCount()) + rowTime*time.Duration(1+options.ExtraRowCount)*time.Duration(n.GetExecutedRowCount()) +
+			messageTime*time.Duration(n.messageCount) + options.PairingTime*time.Duration(n.pairingCount)
+		return time.Duration(factor * int64(n.cpuTime-previousTime))
 	}
+}
+
+// countingScheme counts the signature checks of node.
+type countingScheme struct {
+	modelscheme.Scheme
+	node *Node
+}
+
+func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
+	s.node.pairingCount++
+	return s.Scheme.Verify(checks...)
 }
 
 func (c *Cluster) chargeMessage(message *simnet.Message) {
 	c.Nodes[message.From.Label].messageCount++
 	c.Nodes[message.To.Label].messageCount++
+}
+
+func (c *Cluster) addCPUTimes(report *Report, sign time.Duration) {
+	for index, node := range c.Nodes {
+		report.cpuTimes[index] += sign * node.cpuTime
+	}
 }

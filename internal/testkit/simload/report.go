@@ -34,12 +34,16 @@ type Report struct {
 	// isLinkUsed is indexed by sender and recipient, and uplinkBytes by machine.
 	isLinkUsed  []bool
 	uplinkBytes []int
+	// These are indexed by validator: the messages that it sent or received, the peers that it sent to, and its processor time.
+	messageCounts, linkCounts []int
+	cpuTimes                  []time.Duration
 }
 
 func newReport(validatorCount int, duration time.Duration) *Report {
 	return &Report{
 		Duration: duration, validatorCount: validatorCount,
 		isLinkUsed: make([]bool, validatorCount*validatorCount), uplinkBytes: make([]int, validatorCount),
+		messageCounts: make([]int, validatorCount), linkCounts: make([]int, validatorCount), cpuTimes: make([]time.Duration, validatorCount),
 	}
 }
 
@@ -56,9 +60,12 @@ func (r *Report) addMessage(message *simnet.Message) {
 	if from.Location != to.Location {
 		r.uplinkBytes[from.Location.Machine] += len(message.Payload)
 	}
+	r.messageCounts[from.Label]++
+	r.messageCounts[to.Label]++
 	if isUsed := &r.isLinkUsed[from.Label*r.validatorCount+to.Label]; !*isUsed {
 		*isUsed = true
 		r.LinkCount++
+		r.linkCounts[from.Label]++
 	}
 }
 
@@ -89,6 +96,14 @@ func getQuantile(latencies []time.Duration, batchCount int, quantile float64) ti
 	return Unconfirmed
 }
 
+// GetMaxLinkCount returns the highest number of peers that one validator sent to.
+func (r *Report) GetMaxLinkCount() int { return slices.Max(r.linkCounts) }
+
+func formatSpread[T int | time.Duration](values []T, divisor T) string {
+	sorted := slices.Sorted(slices.Values(values))
+	return fmt.Sprintf("%d and %d", sorted[len(sorted)/2]/divisor, sorted[len(sorted)-1]/divisor)
+}
+
 // String returns the report as lines of text.
 func (r *Report) String() string {
 	var text strings.Builder
@@ -106,6 +121,10 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "%d heights, %d lost rounds; %d of %d links used; busiest uplink %.1f Mbit/s\n", r.HeightCount, r.LostRoundCount,
 		r.LinkCount, r.validatorCount*(r.validatorCount-1), 8e-6*float64(slices.Max(r.uplinkBytes))/r.Duration.Seconds())
+	if r.HeightCount > 0 {
+		fmt.Fprintf(&text, "a validator's median and maximum: %s messages in and out, and %s ms of processor time a height; %s links\n",
+			formatSpread(r.messageCounts, r.HeightCount), formatSpread(r.cpuTimes, time.Duration(r.HeightCount)*time.Millisecond), formatSpread(r.linkCounts, 1))
+	}
 	writeTraffic := func(name string, traffic Traffic) {
 		if divisor := float64(r.validatorCount) * r.Duration.Seconds(); traffic.MessageCount > 0 {
 			fmt.Fprintf(&text, "%-14s %8.1f messages and %8.1f kB a validator and second\n", name, float64(traffic.MessageCount)/divisor, float64(traffic.ByteCount)/1e3/divisor)

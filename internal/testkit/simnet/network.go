@@ -99,7 +99,9 @@ func (e *Endpoint) Send(peer transport.PeerID, channel transport.Channel, payloa
 		draw, extraDelay := scheduler.Random.Float64(), e.ExtraDelay+recipient.ExtraDelay
 		deliver := network.Deliver
 		if network.Topology != nil {
-			deliver = network.transmitMessage
+			if deliver = network.transmitMessage; network.Topology.Tunnels != nil {
+				deliver = network.tunnelMessage
+			}
 		}
 		if draw >= network.LossRate {
 			deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, network.MaxDelay))

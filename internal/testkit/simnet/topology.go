@@ -26,6 +26,8 @@ type Topology struct {
 	// BrokenPairSeed selects them.
 	BrokenPairRate float64
 	BrokenPairSeed uint64
+	// Tunnels, if set, carry all messages between machines.
+	Tunnels *Tunnels
 }
 
 const (

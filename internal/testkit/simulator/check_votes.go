@@ -52,13 +52,33 @@ func (c *cluster) checkMessage(sender *node, message consensus.Message) {
 	switch typed := message.(type) {
 	case *consensus.ProposalMessage:
 		c.adversary.addManifest(typed.Manifest)
-		c.checkStatement(sender, typed.Manifest.Header.GetStatement(types.Proposal, typed.Round))
+		if !typed.IsRelayed {
+			c.checkStatement(sender, typed.Manifest.Header.GetStatement(types.Proposal, typed.Round))
+		}
 	case *consensus.VoteMessage:
-		c.checkStatement(sender, typed.Vote.Statement)
+		if typed.IsSum {
+			c.checkSummedVote(sender, typed.Vote)
+		} else {
+			c.checkStatement(sender, typed.Vote.Statement)
+		}
+	case *consensus.CertificateMessage:
+		c.checkSummedVote(sender, typed.Certificate)
 	case *consensus.ComplaintMessage:
 		c.checkComplaint(sender, &typed.Complaint)
 	case *consensus.PositionResponse:
 		c.checkDurablePosition(sender, typed.Position)
+	}
+}
+
+// checkSummedVote audits a vote of sender in sum. A group's only aggregator releases its own in no other way.
+func (c *cluster) checkSummedVote(sender *node, sum types.SignedStatement) {
+	if !c.config.hasVoteGroups || !sender.hasKey {
+		return
+	}
+	if validators := c.findValidators(sum.Statement); validators != nil {
+		if index, isValidator := validators.FindPublicKey(sender.getKey().GetPublicKey()); isValidator && sum.Signers.Contains(index) {
+			c.checkStatement(sender, sum.Statement)
+		}
 	}
 }
 

@@ -25,7 +25,9 @@ const (
 // clusterConfig is what is fixed for a whole run. Identity i has the keys modelscheme.Key(i) and
 // modelchain.GetNodeKey(i); the identities of the genesis validators come first.
 type clusterConfig struct {
-	powers []types.Power
+	// hasVoteGroups makes the validators vote as those of a large set do.
+	hasVoteGroups bool
+	powers        []types.Power
 	// byzantine lists the identities that the adversary operates, and twinned those that run two replicas.
 	byzantine, twinned []int
 	// candidateCount identities have a consensus key but no seat at genesis; followerCount have no key.

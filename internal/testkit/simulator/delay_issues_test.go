@@ -51,7 +51,9 @@ func TestConfirmThatItsCollectorsLoseIsRetriedLikeAVote(t *testing.T) {
 				return confirm != nil
 			})
 		})
-		knownissue.ExpectFailure(t, "failed-validator-delays-receipts", violation)
+		if violation != nil {
+			t.Error(violation)
+		}
 	})
 }
 

@@ -154,6 +154,10 @@ func (n *node) newReplicaConfig() replica.Config {
 		// Simulated chains are so short that catch-up would end during the default wait for offers.
 		Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag, OfferCollectionTime: time.Microsecond}, Store: n.getStoreOptions(),
 	}
+	if c.config.hasVoteGroups {
+		config.Timing = consensus.NewDefaultTiming()
+		config.Timing.MaxUngroupedValidators = 0
+	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if n.hasKey {
 		config.ValidatorKey, config.MarkFS, config.MarkPath = n.getKey(), n.markDisk, markPath

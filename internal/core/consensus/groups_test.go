@@ -1,0 +1,119 @@
+package consensus_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// groupSize is also the number of groups. A quorum takes 12 whole ones.
+const groupSize = 17
+
+var firstTimeout = types.Statement{Type: types.Timeout, Height: 1, Round: 1}
+
+func newGroupedHarness(t *testing.T) *harness {
+	return newHarnessWithOptions(t, chaintest.Options{FirmCount: 40, ValidatorCount: groupSize * groupSize})
+}
+
+func (h *harness) newSum(first, count int) *consensus.VoteMessage {
+	var keys []modelscheme.Key
+	for index := range count {
+		keys = append(keys, modelscheme.Key(first+index))
+	}
+	return &consensus.VoteMessage{Vote: chaintest.SignStatement(h.view, firstTimeout, keys...), IsSum: true}
+}
+
+func TestInvalidSumMasksNoValidOneAndCostsTheThreadOneCheck(t *testing.T) {
+	h := newGroupedHarness(t)
+	var effects string
+	for group := 1; group <= 13; group++ {
+		forged := h.newSum(group*groupSize, groupSize)
+		forged.Vote.Signature[5]++
+		effects += h.deliver(group*groupSize, forged) + h.deliver(group*groupSize+1, h.newSum(group*groupSize, groupSize-2))
+	}
+	if !strings.Contains(effects, "timeout certificate of 195") || h.foregroundCheckCount != 2 {
+		t.Errorf("effects are %q after %d checks on the thread, expected a certificate of 195 after 2", effects, h.foregroundCheckCount)
+	}
+	h.expect(h.deliver(groupSize, &consensus.PositionRequest{}), "")
+}
+
+func TestSumWithSignersOfAnotherGroupIsIgnored(t *testing.T) {
+	h := newGroupedHarness(t)
+	for group := 1; group <= 11; group++ {
+		h.expect(h.deliver(group*groupSize, h.newSum(group*groupSize, groupSize)), "")
+	}
+	h.expect(h.deliver(12*groupSize, h.newSum(12*groupSize-1, groupSize)), "")
+	if effects := h.deliver(12*groupSize, h.newSum(12*groupSize, groupSize)); !strings.Contains(effects, "timeout certificate of 204") {
+		t.Errorf("effects are %q, expected a certificate of 204", effects)
+	}
+}
+
+func TestAggregatorLeavesAnInvalidVoteOutOfItsSums(t *testing.T) {
+	h := newGroupedHarness(t)
+	for _, key := range h.getOthers()[:groupSize-1] {
+		vote := chaintest.SignStatement(h.view, firstTimeout, key)
+		if key == 5 {
+			vote.Signature[5]++
+		}
+		h.deliver(int(key), &consensus.VoteMessage{Vote: vote})
+	}
+	var last types.SignedStatement
+	// The first tick starts the check of the late votes, and the second sends them.
+	for range 2 {
+		h.now += consensus.NewDefaultTiming().RetryDelay
+		h.machine.HandleTick()
+		for _, effect := range h.machine.TakeEffects() {
+			switch effect := effect.(type) {
+			case consensus.RunInBackground:
+				effect.Work()
+				effect.Done()
+			case consensus.Send:
+				if message, isVote := effect.Message.(*consensus.VoteMessage); isVote && message.IsSum && message.Vote.Statement == firstTimeout {
+					last = message.Vote
+				}
+			}
+		}
+	}
+	if last.Signers.GetCount() != groupSize-2 || last.Verify(modelscheme.Scheme{}, h.view.ChainID, h.view.Validators) != nil {
+		t.Errorf("the last sum has %d signers, expected a valid one of %d", last.Signers.GetCount(), groupSize-2)
+	}
+}
+
+func TestRelayedProposalWithoutItsPolkaIsLeftToAnotherCopy(t *testing.T) {
+	h := newGroupedHarness(t)
+	h.endRound(1)
+	h.endRound(2)
+	relay, block := int(h.getOthers()[0]), h.newBlock(1, 2)
+	stripped, complete := h.newProposal(block, 3), h.newProposal(block, 3, 2)
+	stripped.IsRelayed, complete.IsRelayed = true, true
+	h.expect(h.deliver(relay, stripped), "")
+	if effects := h.deliver(relay, complete); !strings.HasSuffix(effects, "prevote") {
+		t.Errorf("effects are %q, expected a prevote", effects)
+	}
+}
+
+// Each group's aggregator is faulty, and sends a valid sum of a few members. All members then send their own votes.
+func TestOwnVotesCompleteTheSumsThatOverlapThem(t *testing.T) {
+	h := newGroupedHarness(t)
+	var effects string
+	for group := 1; group <= 12; group++ {
+		effects += h.deliver(group*groupSize, h.newSum(group*groupSize, 3)) + h.deliver(group*groupSize+1, h.newSum(group*groupSize+2, 2))
+		for index := group * groupSize; index < (group+1)*groupSize; index++ {
+			effects += h.deliver(index, &consensus.VoteMessage{Vote: h.newSum(index, 1).Vote})
+		}
+	}
+	if !strings.Contains(effects, "timeout certificate of 193") || h.foregroundCheckCount != 1 {
+		t.Errorf("effects are %q after %d checks, expected a certificate of 193 after 1", effects, h.foregroundCheckCount)
+	}
+}
+
+func TestSumsOfASmallSetAreIgnored(t *testing.T) {
+	h := newFencedHarness(t)
+	for first := 0; first < validatorCount; first += 4 {
+		h.expect(h.deliver(first+1, h.newSum(first, min(4, validatorCount-first))), "")
+	}
+}
