@@ -150,7 +150,7 @@ func TestQuorumDelayFallsSoonAfterAReconnect(t *testing.T) {
 	}
 }
 
-func TestIdlePingsOfALargeSetAreLimitedToTenASecond(t *testing.T) {
+func TestIdlePingsOfALargeSetAreLimitedToOneASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const validatorCount, seconds = 1000, 300
 		members := make([]types.Validator, validatorCount)

@@ -16,7 +16,7 @@ func TestKeepAliveHasTheDeadLinkTimeoutForItsAnswer(t *testing.T) {
 	defer listener.Close()
 	connection := chaintest.Must(net.Dial("tcp", listener.Addr().String()))
 	defer connection.Close()
-	err := chaintest.Must(newSocket(connection, timeoutSeconds*time.Second)).raw.Control(func(descriptor uintptr) {
+	err := chaintest.Must(newSocket(connection, 0, timeoutSeconds*time.Second)).raw.Control(func(descriptor uintptr) {
 		if seconds, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL); err != nil || seconds != timeoutSeconds {
 			t.Errorf("TCP_KEEPINTVL is %d with error %v, expected %d", seconds, err, timeoutSeconds)
 		}

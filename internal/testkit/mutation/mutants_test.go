@@ -44,7 +44,7 @@ var mutants = []mutant{
 	{"fence omits the next round", simulator, []patch{{stateFile, "fence.Round + 1}", "fence.Round}"}}},
 	{"fence omits the next height", simulator, []patch{{stateFile, " || p == Position{fence.Height + 1, 0}", ""}}},
 	{"fence does not forward certificates", simulator, []patch{
-		{fenceFile, "f.sendToAll(&CertificateMessage{Certificate: answer.admission})", ""},
+		{fenceFile, "f.publishMessage(&CertificateMessage{Certificate: answer.admission})", ""},
 	}},
 	{"empty disk counts itself", simulator, []patch{{fenceFile, "isSelf && f.guard.record != nil", "isSelf"}}},
 	{"empty disk answers", simulator, []patch{{signingGuardFile, "Admission: g.record.Admission})", "Admission: g.record.Admission})\n} else {\ng.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: g.getPosition()})"}}},

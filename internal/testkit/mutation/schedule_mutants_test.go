@@ -36,7 +36,7 @@ var scheduleMutants = []mutant{
 	{"reports outlive their validator set", chainPackage, []patch{{chainAbsenceFile, "next.Validators.GetHash() == view.Validators.GetHash()", "true"}}},
 	{"state root omits the reports", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Reports.AppendTo(remainder)", ""}}},
 	{"validators do not announce themselves", simulator, []patch{{presenceFile, "t.heights[index] = max(t.heights[index], height)", "_ = index"}}},
-	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + presenceRequestDelay", "never"}}},
+	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + requestDelay", "never"}}},
 	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && t.getNow()-t.polls[index].startedAt >= minPresenceWait", ""}}},
 
 	{"lagging proposer gets no time", consensusPackage, []patch{{timersFile, "t.height.enteredAt+recoveryTime", "0*recoveryTime"}}},
