@@ -171,7 +171,7 @@ func (c *complaintCollector) handleComplaint(peer transport.PeerID, complaint ty
 				}
 			}
 		}
-	} else if complaint.Height >= c.validatorsSeenFrom && (!c.isGrouped() || validators.IsQuorum(validators.SumPower(complaint.Aggregate.Signers))) {
+	} else if complaint.Height >= c.validatorsSeenFrom && (!c.isGrouped() || validators.IsQuorum(validators.SumPower(complaint.Signers))) {
 		if complaint.VerifyQuorum(c.config.Scheme, c.view.ChainID, validators) != nil {
 			c.filter.distrustPeer(peer)
 		} else {

@@ -93,13 +93,17 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
 	r.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
 		r.candidates.breaksInclusionRule(&BlockCheck{OmitsEvidence: r.config.RequiresEvidence(r.view)})
-	// A relay gets the parts no sooner than this node.
-	if message.IsRelayed && message.Polka == nil {
-		peer, isFromProposer = r.getPeer(r.round.proposer), true
-	}
 	if !r.round.isProposalRefused {
-		r.candidates.loadBlock(peer, message.Manifest, message.Polka == nil && isFromProposer)
+		r.loadProposedBlock(peer, message)
 	}
+}
+
+func (r *roundRules) loadProposedBlock(source transport.PeerID, message *ProposalMessage) {
+	proposer, isNew := r.getPeer(r.round.proposer), message.Polka == nil
+	if message.IsRelayed && isNew { // A relay gets the parts no sooner than this node.
+		source = proposer
+	}
+	r.candidates.loadBlock(source, message.Manifest, isNew && source == proposer)
 }
 
 // verifyProposal reports whether proposal is validly signed. It adds the block's participation data to that call of the scheme,

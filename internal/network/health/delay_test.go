@@ -173,8 +173,8 @@ func TestIdlePingsOfALargeSetAreLimitedToOneASecond(t *testing.T) {
 			prober.MeasureQuorumDelay(validators, transport.PeerID{}, false)
 			time.Sleep(time.Second)
 		}
-		if pingCount < 2*validatorCount || pingCount > 10*seconds {
-			t.Errorf("%d pings in %d s, expected %d to %d", pingCount, seconds, 2*validatorCount, 10*seconds)
+		if pingCount < 2*sampleSize || pingCount > seconds {
+			t.Errorf("%d pings in %d s, expected %d to %d", pingCount, seconds, 2*sampleSize, seconds)
 		}
 	})
 }

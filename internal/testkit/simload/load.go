@@ -53,9 +53,9 @@ func (c *Cluster) Run(load Load) (*Report, error) {
 	report := newReport(len(c.Nodes), load.Duration)
 	c.submitBatches(load, load.WarmUp)
 	c.report = report
-	c.addCPUTimes(report, -1)
+	c.measureCPUTimes(report)
 	c.submitBatches(load, load.Duration)
-	c.addCPUTimes(report, 1)
+	c.measureCPUTimes(report)
 	c.report = nil
 	c.RunUntil(drainTimeout, func() bool { return len(report.latencies) == report.BatchCount })
 	slices.Sort(report.latencies)

@@ -51,8 +51,9 @@ func (c *Cluster) chargeMessage(message *simnet.Message) {
 	c.Nodes[message.To.Label].messageCount++
 }
 
-func (c *Cluster) addCPUTimes(report *Report, sign time.Duration) {
+// measureCPUTimes is called at the start and at the end of the measured time.
+func (c *Cluster) measureCPUTimes(report *Report) {
 	for index, node := range c.Nodes {
-		report.cpuTimes[index] += sign * node.cpuTime
+		report.cpuTimes[index] = node.cpuTime - report.cpuTimes[index]
 	}
 }
