@@ -1,14 +1,18 @@
 #!/usr/bin/env bash
-# Tests firm keys in a PKCS #11 token: pays, administers and votes on a devnet with no seed of the firm on disk.
-# Installs Debian's SoftHSM unless softhsm2-util is on PATH.
+# Tests firm keys in a PKCS #11 token: pays, administers and votes on a devnet with no firm's seed on disk.
+# Installs Debian's SoftHSM, Python and JDK if they are missing, so that the gateway's example skips no client.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-if ! command -v softhsm2-util >/dev/null; then
+packages=()
+command -v softhsm2-util >/dev/null || packages+=(softhsm2)
+command -v python3 >/dev/null || packages+=(python3)
+command -v javac >/dev/null || packages+=(default-jdk-headless)
+if ((${#packages[@]} > 0)); then
   privilege_prefix=()
   ((EUID == 0)) || privilege_prefix=(sudo)
   "${privilege_prefix[@]}" apt-get update -qq
-  "${privilege_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq softhsm2 >/dev/null
+  "${privilege_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${packages[@]}" >/dev/null
 fi
 go build -o out/ci/bin/ ./cmd/zuvaro
 PATH=$PWD/out/ci/bin:$PATH
@@ -24,15 +28,19 @@ softhsm2-util --init-token --free --label zuvaro --pin 123456 --so-pin 654321
 go test -count 1 ./crypto/pkcs11key
 
 echo 123456 >"$work/pin"
-uri="pkcs11:token=zuvaro;object=firm00?module-path=$ZUVARO_TEST_PKCS11_MODULE&pin-source=$work/pin"
-public_key=$(zuvaro key generate "$uri")
-[[ $(zuvaro key show "$uri") == "$public_key" ]]
+format_uri() { echo "pkcs11:token=zuvaro;object=$1?module-path=$ZUVARO_TEST_PKCS11_MODULE&pin-source=$work/pin"; }
 
 zuvaro devnet up --dir "$devnet" ${BASE_PORT:+--base-port "$BASE_PORT"}
-zuvaro firm set-keys "$public_key=admin,submit,read" --firm firm00 --devnet "$devnet"
-zuvaro account open 190=USD --firm firm00 --key "$uri" --devnet "$devnet"
-rm "$devnet/keys/firm00.key"
-sed -i "s|keys/firm00.key|${uri//&/\\&}|" "$devnet/client.toml"
+for firm in firm00 firm01 firm02 firm03; do
+  uri=$(format_uri "$firm")
+  public_key=$(zuvaro key generate "$uri")
+  [[ $(zuvaro key show "$uri") == "$public_key" ]]
+  zuvaro firm set-keys "$public_key=admin,submit,approve,read" --firm "$firm" --devnet "$devnet"
+  sed -i "s|keys/$firm.key|${uri//&/\\&}|" "$devnet/client.toml"
+done
+rm -r "$devnet/keys"
+
+zuvaro account open 190=USD --firm firm00 --key "$(format_uri firm00)" --devnet "$devnet"
 bash examples/gateway/run.sh "$devnet"
 for _ in 1 2; do
   zuvaro transfer submit examples/payments/payments.csv --devnet "$devnet"
@@ -40,8 +48,7 @@ done
 zuvaro account get 202 --devnet "$devnet" --json | grep '"balance": "1010800.00"'
 
 zuvaro governance propose --genesis "$devnet/genesis.json" --title Upgrade --stop-for-upgrade next=100000 --out "$work/proposal.json"
-zuvaro governance sign "$work/proposal.json" --firm firm00 --key "$uri"
-for firm in firm01 firm02; do
-  zuvaro governance sign "$work/proposal.json" --firm "$firm" --key "$devnet/keys/$firm.key"
+for firm in firm00 firm01 firm02; do
+  zuvaro governance sign "$work/proposal.json" --firm "$firm" --key "$(format_uri "$firm")"
 done
 zuvaro governance submit "$work/proposal.json" --firm firm00 --devnet "$devnet" # Three of four votes are needed.

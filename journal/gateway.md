@@ -1,7 +1,7 @@
 # The gateway and external keys
 
 A firm's systems speak ISO 20022 from Java or Python, and its security officer accepts no seed file. Without a gateway it must write signing, failover and BLS receipt checks itself.
-The options below were decided by argument; only the last section is measured.
+The options in the first table were decided by argument.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -29,5 +29,34 @@ Four validators with a block a second, the gateway and the caller shared two Xeo
 | 19 public sample messages | 8 payments and returns were read, 4 of them after RON or CAD was changed to USD. 1 advice, 1 payment without a UETR and 9 messages of other types were refused with the cause |
 | 28 outputs of all three types | Valid by `xmllint --schema`. CI does not repeat this, because the schemas are not ours to ship; tests fix the order of the elements instead |
 
-A connection of HTTP/1.1 carries one message for each block, so the first row ran at 3,000 a second. By CPU time, the target of 10,000 a second needs about 1.5 cores, but
-that rate and the latency that the gateway adds were not measured.
+## The latency that it adds
+
+`zuvaro-testkit gateway-load` sends messages of one payment in an open loop, and as many payments through the SDK into the same blocks. The difference of the two p99s is the gateway's share.
+The target is 10,000 a second on 8 cores, and under 50 ms. Here the gateway, the driver and four validators shared **three** cores, on which other programs compiled (load average 11 to 45). Each run measured 12 s.
+
+The first guess was that XML parsing sets the latency: it is 31% of the CPU, the largest item. It does not, because it is spread over the second. The answers are not: a block ends a second's requests at once,
+and encoding and writing each takes about 30 µs, so 4,000 take 120 ms of CPU. Go ran them in no useful order, ahead of the SDK's goroutines that still verified receipts of the same block.
+The burst cannot go below one `write` for each answer (11 µs). But the p99 is set by the requests that just missed the previous block, so they can go first: `answerQueue` wakes requests by age, a few at a time.
+
+| pacs.009 at 4,000 a second, HTTP/1.1, alternating runs | Added to the p99 | Added to the p50 | CPU for each message |
+|---|---|---|---|
+| Each result wakes its request | 86, 152, 158 ms | 77, 104, 85 ms | 250, 243, 237 µs |
+| Oldest first (and two fewer string concatenations for each element) | -1, 10, 6 ms | 94, 96, 83 ms | 238, 250, 237 µs |
+
+| Oldest first, one run each | Added to the p99 | CPU for each message | Resident |
+|---|---|---|---|
+| JSON, 10,000 a second, HTTP/1.1 | 56 ms | 110 µs | 604 MB |
+| pacs.009, 7,000 a second, HTTP/1.1 | 118 ms | 211 µs | 515 MB |
+| pacs.009, 4,000 and 6,000 a second, HTTP/2 | 60 and 218 ms | 338 and 303 µs | 191 and 246 MB |
+| JSON, 8,000 a second, HTTP/2 | 212 ms | 189 µs | 327 MB |
+| pacs.009, 10,000 a second | The three cores were saturated, and payments timed out | | |
+
+By CPU time, 10,000 pacs.009 a second need 2.1 to 3.4 of the 8 cores, so `encoding/xml` stays. The saturated runs found two faults:
+
+- Go's HTTP/2 server allows 250 streams on a connection. Go's client then dials once for each further request, and thousands of TLS handshakes took the CPU. The limit is now 32,768.
+- Callers' connections used up the file descriptors, so the SDK could not write its state and accepted no payment. The listener now leaves it 512.
+
+## A token that hangs
+
+PKCS #11 cannot cancel a call, so a caller gives up after 20 s while the call keeps its thread. Opening a new session instead would recover from a hang that never ends,
+but would leak a thread for each attempt, and a library may hold a global lock in such a call.

@@ -25,6 +25,6 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "zuvaro-testkit", Short: "Test Zuvaro's promises under faults", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newSimulateCommand(), newSimulateLoadCommand(), newScenarioCommand(), scenario.NewNodeCommand())
-	root.AddCommand(newRecordCommand(), newFaultyCommand(), newAuditCommand(), newCheckCommand())
+	root.AddCommand(newRecordCommand(), newFaultyCommand(), newAuditCommand(), newCheckCommand(), newGatewayLoadCommand())
 	return root
 }

@@ -3,6 +3,7 @@
 package pkcs11key
 
 import (
+	"bytes"
 	stdcrypto "crypto"
 	"crypto/ed25519"
 	"encoding/asn1"
@@ -34,7 +35,8 @@ type tokenKey struct {
 	module    *pkcs11.Ctx
 	publicKey ed25519.PublicKey
 
-	mutex sync.Mutex
+	// calls guards the remaining fields.
+	calls callQueue
 	// session is 0, the invalid handle, while none is open.
 	session pkcs11.SessionHandle
 	handle  pkcs11.ObjectHandle
@@ -43,7 +45,7 @@ type tokenKey struct {
 }
 
 func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err error) {
-	k := &tokenKey{uri: uri}
+	k := &tokenKey{uri: uri, calls: newCallQueue()}
 	if k.module, err = loadModule(uri["module-path"]); err != nil {
 		return nil, err
 	}
@@ -60,14 +62,23 @@ func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err er
 		key, err = crypto.NewExternalEd25519Key(k)
 	}
 	if err == nil {
-		// This fails for a key of another curve, and for a public key of another pair.
-		_, err = key.TrySign([]byte("zuvaro/key-check/v1"))
+		err = k.checkKeyPair()
 	}
 	if err != nil {
 		k.closeSession()
 		return nil, err
 	}
 	return key, nil
+}
+
+// checkKeyPair fails for a key of another curve, and for a public key of another pair.
+func (k *tokenKey) checkKeyPair() error {
+	message := []byte("zuvaro/key-check/v1")
+	signature, err := k.signInSession(message)
+	if err == nil && !ed25519.Verify(k.publicKey, message, signature) {
+		err = errors.New("the token returned an invalid signature")
+	}
+	return err
 }
 
 func loadModule(path string) (*pkcs11.Ctx, error) {
@@ -200,10 +211,14 @@ func (k *tokenKey) readPublicKey() (point []byte, err error) {
 
 func (k *tokenKey) Public() stdcrypto.PublicKey { return k.publicKey }
 
-// Sign tries once more in a new session after a failure, because a restart of the token ends its sessions.
-func (k *tokenKey) Sign(_ io.Reader, message []byte, _ stdcrypto.SignerOpts) (signature []byte, err error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+// Sign copies message, because a call that has timed out may still read it.
+func (k *tokenKey) Sign(_ io.Reader, message []byte, _ stdcrypto.SignerOpts) ([]byte, error) {
+	message = bytes.Clone(message)
+	return runCall(k.calls, callTimeout, func() ([]byte, error) { return k.signWithRetry(message) })
+}
+
+// signWithRetry tries once more in a new session after a failure, because a restart of the token ends its sessions.
+func (k *tokenKey) signWithRetry(message []byte) (signature []byte, err error) {
 	if k.session != 0 {
 		if signature, err = k.signInSession(message); err == nil {
 			return signature, nil

@@ -28,7 +28,7 @@ func loadKey(text string, isNew bool) (*crypto.Ed25519PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("PKCS #11 URI: %w", err)
 	}
-	key, err := openTokenKey(uri, isNew)
+	key, err := runCall(newCallQueue(), callTimeout, func() (*crypto.Ed25519PrivateKey, error) { return openTokenKey(uri, isNew) })
 	if err != nil {
 		return nil, fmt.Errorf("PKCS #11 key %q: %w", uri["object"]+uri["id"], err)
 	}

@@ -46,9 +46,10 @@ func newAccountGetCommand() *cobra.Command {
 	flags := addClientFlags(command, defaultReadTimeout)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the account as JSON")
 	command.Flags().Uint64Var((*uint64)(&height), "height", 0, "print the balance after the block of this `HEIGHT`")
-	command.Flags().TimeVar(&endTime, "before", time.Time{}, timeLayouts,
-		"print the balance after the last block before this `TIME`; a date means 00:00 UTC, which ends the day before")
-	command.MarkFlagsMutuallyExclusive("height", "before")
+	command.Flags().TimeVar(&endTime, "at", time.Time{}, timeLayouts,
+		"print the balance at this `TIME`, after every block before it; a date means 00:00 UTC, so its opening balance")
+	command.Flags().TimeVar(&endTime, "before", time.Time{}, timeLayouts, "the same as --at `TIME`")
+	command.MarkFlagsMutuallyExclusive("height", "at", "before")
 	addFileFlag(command, &proofPath, "proof", "json", "verify the balance, and write its proof to this `FILE`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := parseAccountID(arguments[0])
@@ -64,7 +65,7 @@ func newAccountGetCommand() *cobra.Command {
 		}
 		defer c.Close()
 		var account client.Account
-		if command.Flags().Changed("before") {
+		if command.Flags().Changed("at") || command.Flags().Changed("before") {
 			height, err = findHeightBefore(command.Context(), c, id, endTime)
 		}
 		if err == nil {
@@ -96,9 +97,9 @@ func findHeightBefore(ctx context.Context, c *client.Client, id types.AccountID,
 	case err != nil:
 		return 0, err
 	case statement.IsProvisional:
-		return 0, fmt.Errorf("--before %s is in the future; omit it for the current balance", endTime.Format(time.RFC3339Nano))
+		return 0, fmt.Errorf("the time %s is in the future; omit it for the current balance", endTime.Format(time.RFC3339Nano))
 	case statement.LastHeight == 0:
-		return 0, errors.New("the chain has no block before the time of --before")
+		return 0, errors.New("the chain has no block before that time")
 	}
 	return statement.LastHeight, nil
 }

@@ -5,11 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/gateway"
@@ -23,6 +26,11 @@ const (
 	gatewayHeaderTimeout   = 10 * time.Second
 	gatewayIdleTimeout     = 2 * time.Minute
 	maxGatewayHeaderBytes  = 16 << 10
+	// maxGatewayStreams replaces Go's 250 for each HTTP/2 connection. Every request waits for its block, and a caller
+	// at the limit opens a connection for each further request, or fails it.
+	maxGatewayStreams = 1 << 15
+	// reservedDescriptorCount file descriptors are kept from callers, for the SDK's connections and state files.
+	reservedDescriptorCount = 512
 )
 
 // gatewayRun is one run of the gateway.
@@ -30,6 +38,7 @@ type gatewayRun struct {
 	command                     *cobra.Command
 	clientFlags                 *clientFlags
 	firm, listenAddress         string
+	metricsAddress              string
 	agentsPath, tokenPath       string
 	certificatePath, tlsKeyPath string
 }
@@ -48,6 +57,7 @@ after any failure, send the same message to any copy, which pays nothing twice.`
 	r.clientFlags = addClientFlags(r.command, defaultReadTimeout)
 	r.command.Flags().StringVar(&r.firm, "firm", "", "`NAME` of the paying firm (default: that of the config's only firm key)")
 	r.command.Flags().StringVar(&r.listenAddress, "listen", "127.0.0.1:7410", "`HOST:PORT` to listen on; beyond loopback it needs TLS")
+	r.command.Flags().StringVar(&r.metricsAddress, "metrics-listen", "", "`HOST:PORT` on which to serve /metrics, without TLS or a token")
 	addFileFlag(r.command, &r.agentsPath, agentsFlag, "toml", "`FILE` with the account of each agent and currency; ISO 20022 payments need it")
 	r.command.Flags().StringVar(&r.tokenPath, "token-file", "", "`FILE` with one bearer token of a caller on each line")
 	r.command.Flags().StringVar(&r.certificatePath, "tls-certificate", "", "PEM `FILE` with the certificate chain")
@@ -66,6 +76,7 @@ func (r *gatewayRun) buildServer() (*http.Server, error) {
 	server := &http.Server{
 		Addr: address.String(), MaxHeaderBytes: maxGatewayHeaderBytes, ReadHeaderTimeout: gatewayHeaderTimeout, IdleTimeout: gatewayIdleTimeout,
 		ReadTimeout: gatewayTransferTimeout + r.clientFlags.timeout, WriteTimeout: 2*gatewayTransferTimeout + r.clientFlags.timeout,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxGatewayStreams},
 	}
 	if r.certificatePath == "" {
 		if !address.IP.IsLoopback() {
@@ -118,13 +129,28 @@ func (r *gatewayRun) runGateway() (err error) {
 	if err != nil {
 		return err
 	}
+	defer listener.Close()
+	if limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil {
+		descriptorCount := int(min(limit.Cur, math.MaxInt32))
+		listener = netutil.LimitListener(listener, max(descriptorCount-reservedDescriptorCount, descriptorCount/2))
+	}
+	failure := make(chan error, 2)
+	if r.metricsAddress != "" {
+		metricsListener, err := new(net.ListenConfig).Listen(r.command.Context(), "tcp", r.metricsAddress)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		metricsServer := &http.Server{ReadHeaderTimeout: gatewayHeaderTimeout, IdleTimeout: gatewayIdleTimeout}
+		config.Registerer, metricsServer.Handler = gateway.NewMetricsHandler()
+		defer metricsServer.Close()
+		go func() { failure <- metricsServer.Serve(metricsListener) }()
+	}
 	server.Handler = gateway.NewHandler(config)
 	scheme, serve := "http", server.Serve
 	if server.TLSConfig != nil {
 		scheme, serve = "https", func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 	}
 	fmt.Fprintf(r.command.OutOrStdout(), "The gateway of %s listens on %s://%s\n", config.Firm, scheme, listener.Addr())
-	failure := make(chan error, 1)
 	go func() { failure <- serve(listener) }()
 	select {
 	case err := <-failure:

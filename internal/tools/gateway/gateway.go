@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -41,11 +42,16 @@ type Config struct {
 	Tokens Tokens
 	// Timeout bounds the wait for the ledger in one request.
 	Timeout time.Duration
+	// Registerer receives the metrics, unless it is nil.
+	Registerer prometheus.Registerer
 }
 
 type gateway struct {
 	Config
-	parseBudget *semaphore.Weighted
+	metrics      *metrics
+	answers      *answerQueue
+	requestCount atomic.Uint64
+	parseBudget  *semaphore.Weighted
 	// assets and ownAccounts cache what never changes on the ledger: an asset's decimal places and an account's owner.
 	assets      atomic.Pointer[[]types.Asset]
 	ownAccounts sync.Map
@@ -87,14 +93,16 @@ var routes = []route{
 
 // NewHandler returns the HTTP interface that openapi.json describes.
 func NewHandler(config Config) http.Handler {
-	g, mux := &gateway{Config: config, parseBudget: semaphore.NewWeighted(maxParsedBytes)}, http.NewServeMux()
+	g, mux := &gateway{Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer), parseBudget: semaphore.NewWeighted(maxParsedBytes)}, http.NewServeMux()
 	g.assets.Store(new([]types.Asset))
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			startTime := time.Now()
 			answer, err := g.serveRoute(r, request)
 			if err != nil {
 				answer = newErrorResponse(err)
 			}
+			g.metrics.recordRequest(r.pattern, answer.getStatusCode(), time.Since(startTime))
 			answer.writeTo(writer)
 		})
 	}
@@ -138,6 +146,8 @@ func newErrorResponse(err error) response {
 	return newJSONResponse(statusCode, map[string]string{"error": err.Error()})
 }
 
+func (r response) getStatusCode() int { return max(r.statusCode, http.StatusOK) }
+
 func (r response) writeTo(writer http.ResponseWriter) {
 	header := writer.Header()
 	header.Set("X-Content-Type-Options", "nosniff")
@@ -151,6 +161,6 @@ func (r response) writeTo(writer http.ResponseWriter) {
 	if r.statusCode == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")
 	}
-	writer.WriteHeader(max(r.statusCode, http.StatusOK))
+	writer.WriteHeader(r.getStatusCode())
 	_, _ = writer.Write(r.body) // A caller that gets no answer sends the request again.
 }

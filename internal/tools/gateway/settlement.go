@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
@@ -50,24 +51,39 @@ func (g *gateway) checkOwnership(ctx context.Context, id types.AccountID) error 
 
 // settleTransfers settles each transfer by itself. One that has no result when ctx ends is unknown.
 func (g *gateway) settleTransfers(ctx context.Context, transfers []types.Transfer) []client.Result {
-	answers := make([]chan client.Result, len(transfers))
-	for index := range transfers {
-		answer := make(chan client.Result, 1)
-		answers[index] = answer
-		rows := []client.Transfer{{Firm: g.Firm, Transfer: transfers[index]}}
-		if err := g.Client.Submit(ctx, rows, func(results []client.Result) { answer <- results[0] }); err != nil {
-			answer <- client.Result{Status: client.StatusUnknown, Err: err}
-		}
-	}
-	results := make([]client.Result, len(transfers))
-	for index, answer := range answers {
-		select {
-		case results[index] = <-answer:
-		case <-ctx.Done():
-			if results[index] = (client.Result{Status: client.StatusUnknown, Err: client.ErrTimeout}); len(answer) > 0 {
-				results[index] = <-answer
+	var mutex sync.Mutex
+	results, pendingCount := make([]client.Result, len(transfers)), len(transfers)
+	t := turn{g.requestCount.Add(1), make(chan struct{})}
+	recordResult := func(index int, result client.Result) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if pendingCount > 0 {
+			if results[index], pendingCount = result, pendingCount-1; pendingCount == 0 {
+				g.answers.addTurn(t)
 			}
 		}
+	}
+	for index := range transfers {
+		results[index] = client.Result{Status: client.StatusUnknown, Err: client.ErrTimeout}
+		rows := []client.Transfer{{Firm: g.Firm, Transfer: transfers[index]}}
+		if err := g.Client.Submit(ctx, rows, func(rowResults []client.Result) { recordResult(index, rowResults[0]) }); err != nil {
+			recordResult(index, client.Result{Status: client.StatusUnknown, Err: err})
+		}
+	}
+	select {
+	case <-t.granted:
+	case <-ctx.Done():
+	}
+	mutex.Lock()
+	hasTurn := pendingCount == 0 && len(transfers) > 0
+	pendingCount = 0 // Later results are dropped.
+	mutex.Unlock()
+	if hasTurn {
+		<-t.granted
+		g.answers.passTurn()
+	}
+	for index := range results {
+		g.metrics.recordResult(&results[index])
 	}
 	return results
 }

@@ -134,14 +134,17 @@ func nestElement(path string, inner *element) *element {
 }
 
 func encodeDocument(definition string, root *element) []byte {
-	buffer := bytes.NewBufferString(xml.Header + `<Document xmlns="` + namespacePrefix + definition + `">`)
+	const typicalBytes = 1024 // A report of one payment.
+	buffer := bytes.NewBuffer(make([]byte, 0, typicalBytes))
+	buffer.WriteString(xml.Header + `<Document xmlns="` + namespacePrefix + definition + `">`)
 	root.writeTo(buffer)
 	buffer.WriteString("</Document>\n")
 	return buffer.Bytes()
 }
 
 func (e *element) writeTo(buffer *bytes.Buffer) {
-	buffer.WriteString("<" + e.name.Local)
+	buffer.WriteByte('<')
+	buffer.WriteString(e.name.Local)
 	if e.currency != "" {
 		buffer.WriteString(` Ccy="` + e.currency + `"`) // An asset code has only letters and digits.
 	}
@@ -150,5 +153,7 @@ func (e *element) writeTo(buffer *bytes.Buffer) {
 	for _, child := range e.children {
 		child.writeTo(buffer)
 	}
-	buffer.WriteString("</" + e.name.Local + ">")
+	buffer.WriteString("</")
+	buffer.WriteString(e.name.Local)
+	buffer.WriteByte('>')
 }
