@@ -19,7 +19,7 @@ func TestGroupSettlesInNoBlockAfterItsDeadline(t *testing.T) {
 	id := c.postGroup(0, post)
 	for name, batches := range map[string][]*types.Batch{
 		"approval":          {c.signAction(getSigner(1), &action.ApproveGroup{Group: id})},
-		"post that settles": {c.signAction(getSigner(1), post)},
+		"post that settles": {c.signAction(getSigner(1), &action.PostGroup{Rows: []action.GroupRow{{Debit: 1, Credit: 0, Amount: 6, Asset: chaintest.USD}}, Deadline: post.Deadline})},
 		"post and approval": {c.SignAction(getSigner(0), 1, "new", post), c.signAction(getSigner(1), &action.ApproveGroup{Group: post.GetID(0, "new")})},
 	} {
 		for _, blockTime := range []types.Time{post.Deadline, post.Deadline + 1000} {

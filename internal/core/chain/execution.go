@@ -30,9 +30,13 @@ type Execution struct {
 	state  *State
 	parent *head
 
-	mutex          sync.Mutex
-	batches        *ledger.Execution
+	mutex   sync.Mutex
+	batches *ledger.Execution
+	// instructions are those after the added slices.
+	instructions *ledger.InstructionSet
+	// update is for a block with updateTime. That matters only if instructions has an open one.
 	update         *ledger.Update
+	updateTime     types.Time
 	sliceHashes    []types.Hash
 	byteCount      uint64
 	signatureCount uint64
@@ -71,7 +75,7 @@ func (s *State) BeginBlock() *Execution {
 	defer s.mutex.RUnlock()
 	parent := s.head.Load()
 	return &Execution{
-		state: s, parent: parent, budget: types.NewBlockBudget(&parent.view.Parameters),
+		state: s, parent: parent, instructions: parent.instructions, budget: types.NewBlockBudget(&parent.view.Parameters),
 		batches: s.ledger.Begin(parent.view, parent.registry, s.scheme),
 	}
 }
@@ -148,6 +152,7 @@ func (e *Execution) AddPreparedSlice(prepared *PreparedSlice) error {
 	}
 	return e.readLedger(func() {
 		e.batches.ExecutePrepared(preparation)
+		e.instructions = e.batches.GetInstructions()
 		e.sliceHashes, e.byteCount, e.signatureCount = append(e.sliceHashes, slice.Hash), byteCount, signatureCount
 	})
 }
@@ -236,15 +241,15 @@ func (e *Execution) checkHeader(header *types.Header) error {
 	return nil
 }
 
-// checkDeadlines ensures that no action takes effect in a block whose time has reached its deadline. Execution compares
+// checkDeadlines ensures that no action or row takes effect in a block whose time has reached its deadline. Execution compares
 // only the parent's time. The post of a group stands for its approvals in the same block.
 func (e *Execution) checkDeadlines(block *types.Block) error {
 	view, blockTime := e.parent.view, block.Header.Payload.Time
 	if view.Protocol < types.Protocol3 {
 		return nil
 	}
-	if deadline := e.parent.directory.FindOpenDeadline(block.Slices, view.Context.ParentTime); deadline != 0 && deadline <= blockTime {
-		return fmt.Errorf("time is %d, expected less than the deadline %d of one of its actions", blockTime, deadline)
+	if deadline := e.parent.getDeadlineFinder().FindSlicesDeadline(block.Slices); deadline != 0 && deadline <= blockTime {
+		return fmt.Errorf("time is %d, expected less than the deadline %d of one of its actions or rows", blockTime, deadline)
 	}
 	return nil
 }
@@ -261,7 +266,7 @@ func (e *Execution) checkParticipation(participation *types.Aggregate) error {
 	return confirm.VerifyQuorum(e.state.scheme, view.ChainID, view.Validators)
 }
 
-// Finish runs CheckBlock and computes the Merkle roots. It may be called again, with any block that
+// Finish runs CheckBlock and the closing step, and computes the Merkle roots. It may be called again, with any block that
 // has the same slices.
 func (e *Execution) Finish(block *types.Block) (*Result, error) {
 	e.mutex.Lock()
@@ -271,8 +276,15 @@ func (e *Execution) Finish(block *types.Block) (*Result, error) {
 	}
 	var next *head
 	err := e.readLedger(func() {
-		if e.update == nil {
-			e.update, e.batches = e.batches.Finish(), nil
+		blockTime := block.Header.Payload.Time
+		if e.update != nil && blockTime != e.updateTime && e.instructions.HasOpenInstructions() {
+			e.batches = e.state.ledger.Begin(e.parent.view, e.parent.registry, e.state.scheme)
+			for _, slice := range block.Slices {
+				e.batches.ExecutePrepared(ledger.Prepare(e.parent.view.Protocol, slice.Batches))
+			}
+		}
+		if e.batches != nil {
+			e.update, e.updateTime, e.batches = e.batches.Finish(blockTime), blockTime, nil
 		}
 		next = e.parent.getSuccessor(block, e.update, e.checked.registry, e.checked.offenses)
 	})

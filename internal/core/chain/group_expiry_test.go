@@ -12,7 +12,7 @@ import (
 )
 
 func TestRowsOfAnExpiredGroupGetOutcomesOnce(t *testing.T) {
-	c := newConsortium(t)
+	c := newConsortiumOfProtocol(t, types.Protocol3)
 	id := c.postGroup(0, newExchange(c.Genesis.Time+2000))
 	c.expectStatuses("")
 	result := c.expectStatuses("expired expired settled expired", c.signPayments(types.TransferBatch, 1, "a"), c.signAction(getSigner(1), &action.ApproveGroup{Group: id}))
@@ -41,7 +41,7 @@ func TestGroupThatExpiredInProtocol2GetsItsOutcomesAtTheUpgrade(t *testing.T) {
 }
 
 func TestExpiriesBeyondTheLimitOfABlockWaitAndAreNotEvicted(t *testing.T) {
-	c := newConsortium(t)
+	c := newConsortiumOfProtocol(t, types.Protocol3)
 	var posts []*types.Batch
 	for range ledger.MaxFirmGroups {
 		posts = append(posts, c.signAction(getSigner(0), newExchange(c.Genesis.Time+2000)), c.signAction(getSigner(1), newExchange(c.Genesis.Time+1500)))

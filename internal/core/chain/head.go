@@ -13,10 +13,11 @@ import (
 
 // head is the immutable part of the state between two blocks.
 type head struct {
-	view      *schedule.View
-	directory *ledger.Directory
-	registry  *evidence.Registry
-	history   historyAccumulator
+	view         *schedule.View
+	directory    *ledger.Directory
+	instructions *ledger.InstructionSet
+	registry     *evidence.Registry
+	history      historyAccumulator
 	// parentContext is zero at height 1. Participation data signs its confirm statement.
 	parentContext types.Context
 	// recentHashes is empty before types.Protocol4.
@@ -101,6 +102,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 // registry and offenses.
 func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry *evidence.Registry, offenses []types.Offense) *head {
 	next := h.deriveSuccessor(block, update.Directory, update.Results.GetRoot(), registry, offenses)
+	next.instructions = update.Instructions
 	next.completeView(update.GetRoots(next.directory))
 	return next
 }

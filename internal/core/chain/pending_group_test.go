@@ -24,36 +24,41 @@ func (c *consortium) postGroup(firm types.FirmID, post *action.PostGroup) action
 
 func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 	for _, ending := range []ledger.GroupState{ledger.GroupSettled, ledger.GroupWithdrawn, ledger.GroupExpired} {
-		c := newConsortium(t)
-		id := c.postGroup(0, newExchange(c.Genesis.Time+7000))
-		c.expectAction(types.StatusApproved, 0, &action.ApproveGroup{Group: id})
-		c.expectAction(types.StatusNotAccountOwner, 2, &action.ApproveGroup{Group: id})
-		c.expectAction(types.StatusNotAccountOwner, 2, &action.WithdrawGroup{Group: id})
-		c.state = restoreSnapshot(t, c.Fixture, c.state)
-		laterStatus, paidAmount := types.StatusNotPermitted, types.Amount(0)
-		switch ending {
-		case ledger.GroupSettled:
-			result := c.expectAction(types.StatusSettled, 1, &action.ApproveGroup{Group: id})
-			decoded := chaintest.Must(ledger.DecodeResults(result.Block, result.Results.Encode()))
-			requireEqual(t, "decoded root", decoded.GetRoot(), result.NextView.Context.ResultsRoot)
-			requireEqual(t, "last row", decoded.GetOutcome(2).Transfer, types.Transfer{Debit: 9, Credit: 8, Amount: 900, Asset: chaintest.EUR, Reference: "r1"})
-			paidAmount = 100
-		case ledger.GroupWithdrawn:
-			result := c.expectAction(types.StatusWithdrawn, 1, &action.WithdrawGroup{Group: id})
-			decoded := chaintest.Must(ledger.DecodeResults(result.Block, result.Results.Encode()))
-			requireEqual(t, "decoded root", decoded.GetRoot(), result.NextView.Context.ResultsRoot)
-			row := decoded.GetOutcome(2)
-			requireEqual(t, "last row", fmt.Sprint(row.Status, row.Firm, row.Transfer.Amount, " ", row.GetReference()), "withdrawn 0 900 r1")
-		default:
-			advanceTo(c.state, 8)
-			laterStatus = types.StatusExpired
-		}
-		c.expectAction(laterStatus, 1, &action.ApproveGroup{Group: id})
-		c.expectAction(laterStatus, 0, &action.WithdrawGroup{Group: id})
-		c.expectBalance(1, chaintest.OpeningBalance+paidAmount)
-		c.expectBalance(8, chaintest.OpeningBalance+9*paidAmount)
-		requireEqual(t, "state", c.state.GetFirms()[0].Groups[0].GetState(c.state.GetView().Context.ParentTime), ending)
+		testGroupEnding(t, newConsortium(t), ending)
+		testGroupEnding(t, newConsortiumOfProtocol(t, types.Protocol3), ending)
 	}
+}
+
+func testGroupEnding(t *testing.T, c *consortium, ending ledger.GroupState) {
+	id := c.postGroup(0, newExchange(c.Genesis.Time+7000))
+	c.expectAction(types.StatusApproved, 0, &action.ApproveGroup{Group: id})
+	c.expectAction(types.StatusNotAccountOwner, 2, &action.ApproveGroup{Group: id})
+	c.expectAction(types.StatusNotAccountOwner, 2, &action.WithdrawGroup{Group: id})
+	c.state = restoreSnapshot(t, c.Fixture, c.state)
+	laterStatus, paidAmount := types.StatusNotPermitted, types.Amount(0)
+	switch ending {
+	case ledger.GroupSettled:
+		result := c.expectAction(types.StatusSettled, 1, &action.ApproveGroup{Group: id})
+		decoded := chaintest.Must(ledger.DecodeResults(result.Block, result.Results.Encode()))
+		requireEqual(t, "decoded root", decoded.GetRoot(), result.NextView.Context.ResultsRoot)
+		requireEqual(t, "last row", decoded.GetOutcome(2).Transfer, types.Transfer{Debit: 9, Credit: 8, Amount: 900, Asset: chaintest.EUR, Reference: "r1"})
+		paidAmount = 100
+	case ledger.GroupWithdrawn:
+		result := c.expectAction(types.StatusWithdrawn, 1, &action.WithdrawGroup{Group: id})
+		decoded := chaintest.Must(ledger.DecodeResults(result.Block, result.Results.Encode()))
+		requireEqual(t, "decoded root", decoded.GetRoot(), result.NextView.Context.ResultsRoot)
+		row := decoded.GetOutcome(2)
+		requireEqual(t, "last row", fmt.Sprint(row.Status, row.Firm, row.Transfer.Amount, " ", row.GetReference()), "withdrawn 0 900 r1")
+	default:
+		advanceTo(c.state, 8)
+		laterStatus = types.StatusExpired
+	}
+	c.expectAction(laterStatus, 1, &action.ApproveGroup{Group: id})
+	c.expectAction(laterStatus, 0, &action.WithdrawGroup{Group: id})
+	c.expectBalance(1, chaintest.OpeningBalance+paidAmount)
+	c.expectBalance(8, chaintest.OpeningBalance+9*paidAmount)
+	report, _ := c.state.FindInstructionByID(id)
+	requireEqual(t, "state", report.EndStatus.String(), ending.String())
 }
 
 func TestGroupThatNeedsNoOtherApprovalSettlesWhenPosted(t *testing.T) {
@@ -101,7 +106,7 @@ func TestInvalidGroupsAreNotPosted(t *testing.T) {
 }
 
 func TestPostedGroupsAreBounded(t *testing.T) {
-	c := newConsortium(t)
+	c := newConsortiumOfProtocol(t, types.Protocol3)
 	batches := make([]*types.Batch, ledger.MaxFirmGroups)
 	for index := range batches {
 		batches[index] = c.signAction(getSigner(0), newExchange(types.MaxExactInteger))

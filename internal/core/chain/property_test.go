@@ -30,7 +30,7 @@ type randomConsortium struct {
 	// balances follows the accounts from the outcomes alone.
 	balances map[types.AccountID]types.Amount
 	// groupStates holds the first final state of each group.
-	groupStates map[action.GroupID]ledger.GroupState
+	groupStates map[action.GroupID]types.Status
 }
 
 type signedOffense struct {
@@ -45,7 +45,7 @@ func newRandomConsortium(t *testing.T, seed uint64) *randomConsortium {
 	c := &randomConsortium{
 		consortium: &consortium{Fixture: fixture, t: t, state: fixture.NewState()}, random: rand.New(rand.NewPCG(seed, 6)),
 		lightClient: chaintest.Must(verify.NewLightClient(fixture.Genesis, modelscheme.Scheme{})), follower: fixture.NewState(),
-		keys: map[types.Hash]modelscheme.Key{}, balances: map[types.AccountID]types.Amount{}, groupStates: map[action.GroupID]ledger.GroupState{},
+		keys: map[types.Hash]modelscheme.Key{}, balances: map[types.AccountID]types.Amount{}, groupStates: map[action.GroupID]types.Status{},
 	}
 	for range 6 {
 		c.newKey()
@@ -108,8 +108,11 @@ func (c *randomConsortium) drawBatch() *types.Batch {
 	owner, _ := c.state.FindFirm(validator.Firm)
 	account, _ := c.state.GetAccount(movement.Account)
 	var group action.GroupID
-	if groups := drawElement(c.random, c.state.GetFirms()).Groups; len(groups) > 0 {
-		group = groups[len(groups)-1].ID
+	poster := drawElement(c.random, c.state.GetFirms()).ID
+	for _, report := range c.listReports(ledger.InstructionQuery{Party: &poster, Limit: 100, IncludesEnded: true}) {
+		if report.Firm == poster {
+			group = report.GetID()
+		}
 	}
 	var value action.Action
 	switch firm := account.Firm; c.random.IntN(12) {
@@ -170,8 +173,7 @@ func (c *randomConsortium) commitBlock() *chain.Result {
 		batches[index] = c.drawBatch()
 	}
 	batches = slices.DeleteFunc(batches, func(batch *types.Batch) bool { // A proposer omits these too.
-		deadline, _ := c.getDirectory().FindDeadline(batch)
-		return deadline == view.Context.ParentTime+1000
+		return c.state.GetDeadlineFinder().FindOpenDeadline([]*types.Batch{batch}) == view.Context.ParentTime+1000
 	})
 	result := chaintest.CommitBlock(c.state, chaintest.NewBlock(view, batches, c.drawEvidence(view)...))
 	if c.random.IntN(10) == 0 {
@@ -216,12 +218,12 @@ func (c *randomConsortium) checkInvariants(result *chain.Result) {
 	for _, firm := range c.state.GetFirms() {
 		totals[chaintest.USD] += firm.Bond
 		requireEqual(c.t, "bond within the maximum", firm.Bond <= types.MaxAmount, true)
-		for _, group := range firm.Groups {
-			if state := group.GetState(view.Context.ParentTime); c.groupStates[group.ID] == ledger.GroupPending {
-				c.groupStates[group.ID] = state
-			} else {
-				requireEqual(c.t, "final state of a group", state, c.groupStates[group.ID])
-			}
+	}
+	for _, report := range c.listReports(ledger.InstructionQuery{Limit: 100, IncludesEnded: true}) {
+		if id := report.GetID(); c.groupStates[id] == 0 {
+			c.groupStates[id] = report.EndStatus
+		} else {
+			requireEqual(c.t, "final state of a group", report.EndStatus, c.groupStates[id])
 		}
 	}
 	for _, asset := range c.state.GetAssets() {

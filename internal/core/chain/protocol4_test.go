@@ -122,7 +122,7 @@ func TestRowWithAConditionIsNeverExecutedWithoutIt(t *testing.T) {
 	c := newConsortiumOfProtocol(t, types.Protocol4)
 	row := chaintest.NewTransfer(0, 1, 1, "a")
 	row.Options = chaintest.Must(types.NewRowOptions(types.OptionalFields{CreditFirm: new(types.FirmID(2))}))
-	c.expectInvalidBatch(chain.ErrUnsupportedRow, c.SignBody(types.BatchBody{Kind: types.TransferBatch, CheckedHash: c.ChainID, Transfers: []types.Transfer{row}}, getSigner(0)))
+	c.expectBatch(types.StatusPayeeMismatch, c.SignBody(types.BatchBody{Kind: types.TransferBatch, CheckedHash: c.ChainID, Transfers: []types.Transfer{row}}, getSigner(0)))
 }
 
 func TestBatchInTwoBundlesExecutesOnce(t *testing.T) {

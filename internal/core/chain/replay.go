@@ -39,11 +39,12 @@ func (r *Replay) ApplyBlock(block *types.Block, encodedResults []byte, nextConte
 	if err != nil {
 		return nil, err
 	}
-	directory, err := r.ledger.ApplyResults(execution.batches, results)
+	directory, err := r.ledger.ApplyResults(execution.batches, results, block.Header.Payload.Time)
 	if err != nil {
 		return nil, err
 	}
 	next := parent.deriveSuccessor(block, directory, nextContext.ResultsRoot, registry, offenses)
+	next.instructions = r.state.ledger.GetInstructions()
 	next.completeView(ledger.Roots{})
 	if next.view.Context.StateRoot = nextContext.StateRoot; next.view.Context != nextContext {
 		return nil, fmt.Errorf("block %d does not lead to its stored next context", block.GetHeight())

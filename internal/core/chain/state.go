@@ -28,8 +28,6 @@ var (
 	ErrUnauthorized = errors.New("batch is not authorized")
 	// ErrBatchCommitted means that FindBatch finds the batch.
 	ErrBatchCommitted = errors.New("batch is already committed")
-	// ErrUnsupportedRow means that a row has types.RowOptions. The ledger has no rule for them, and must not ignore a condition.
-	ErrUnsupportedRow = errors.New("the ledger does not execute optional row fields")
 )
 
 // State is the state after the last committed block. All methods are safe for concurrent use.
@@ -71,6 +69,7 @@ func NewState(genesis *types.Genesis, accountsFile io.Reader, scheme types.Schem
 }
 
 func assembleState(content *ledger.Ledger, current *head, scheme types.Scheme) *State {
+	current.instructions = content.GetInstructions()
 	current.completeView(content.GetRoots())
 	state := &State{scheme: scheme, ledger: content}
 	state.setHead(current)
@@ -245,7 +244,7 @@ func (s *State) IsRowInWindow(batch *types.Batch, row int) bool {
 }
 
 // CheckBatch reports why the next block should not include batch. It checks no signature. Of several causes it returns the
-// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnsupportedRow, ErrUnauthorized and ErrBatchEarly.
+// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnauthorized and ErrBatchEarly.
 func (s *State) CheckBatch(batch *types.Batch) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -312,13 +311,5 @@ func (s *State) checkValidity(batch *types.Batch) error {
 	if err := s.checkWindowProtocol(batch); err != nil {
 		return fmt.Errorf("%w: %w", ErrBatchExpired, err)
 	}
-	if err := current.checkCheckedBlock(batch); err != nil {
-		return err
-	}
-	for row := 0; !batch.HasOnlyPlainRows() && row < len(batch.Transfers); row++ {
-		if !batch.Transfers[row].Options.IsZero() {
-			return fmt.Errorf("%w: row %d has some", ErrUnsupportedRow, row)
-		}
-	}
-	return nil
+	return current.checkCheckedBlock(batch)
 }

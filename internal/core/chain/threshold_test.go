@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -25,7 +26,8 @@ func TestSplitPaymentNeedsTwoKeys(t *testing.T) {
 func TestDailySumCountsExactlyTheSettledDebitsOfOneKey(t *testing.T) {
 	c := newConsortium(t)
 	approve := func(signer chaintest.Signer, groupIndex int) *types.Batch {
-		return c.signAction(signer, &action.ApproveGroup{Group: c.getDirectory().Firms[0].Groups[groupIndex].ID})
+		reports, _, _ := c.state.ListInstructions(ledger.InstructionQuery{Limit: groupIndex + 1, IncludesEnded: true})
+		return c.signAction(signer, &action.ApproveGroup{Group: reports[groupIndex].GetID()})
 	}
 	secondKey := chaintest.Signer{KeyNumber: 50}
 	c.expectAction(types.StatusSettled, 0, &action.SetKeys{Keys: []types.FirmKey{newFirmKey(secondKey.KeyNumber, types.RoleApprove)}})

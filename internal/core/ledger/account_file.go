@@ -57,7 +57,7 @@ func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, salt
 			}
 			assetIndexes[account.Asset], assets = uint16(len(assets)), append(assets, account.Asset)
 		}
-		records[index] = accountRecord{account.ID, account.Balance, account.Firm, assetIndexes[account.Asset], account.IsClosed}
+		records[index] = accountRecord{id: account.ID, balance: account.Balance, firm: account.Firm, assetIndex: assetIndexes[account.Asset], isClosed: account.IsClosed}
 	}
 	if len(records) > MaxAccounts || len(assets) > MaxAssets {
 		return types.Hash{}, fmt.Errorf("%d accounts of %d assets exceed the limits %d and %d", len(records), len(assets), MaxAccounts, MaxAssets)
@@ -96,7 +96,7 @@ func listAccounts(count int, getRecord func(index int) accountRecord, assets []A
 	accounts := make([]types.Account, count)
 	for index := range accounts {
 		record := getRecord(index)
-		accounts[index] = record.toAccount(assets)
+		accounts[index] = record.toAccount(assets, orderedIndex{})
 	}
 	return accounts
 }

@@ -27,6 +27,8 @@ type accountTree struct {
 	table      *accountTable
 	saltCipher cipher.Block
 	levels     [][]types.Hash
+	// reservations are those of the accounts in table.
+	reservations orderedIndex
 }
 
 // getLevelWidth returns the number of nodes of levels[level] for accountCount >= 1 accounts.
@@ -35,12 +37,14 @@ func getLevelWidth(accountCount, level int) int { return (accountCount-1)>>(leve
 func getLevelCount(accountCount int) int { return max(bits.Len(uint(accountCount-1)), 1) }
 
 // putPlainLeaf writes the leaf preimage of the record at index into the two hashes of preimage, with
-// the salt's plaintext in place of the salt. That plaintext includes the balance, so that the holder
-// of an old proof of an account cannot test guesses of a later balance.
-func putPlainLeaf(preimage []types.Hash, record *accountRecord, index int, assets []Asset) {
+// the salt's plaintext in place of the salt. That plaintext includes the balance and a hash of the reserved amount, so that the holder
+// of an old proof of an account cannot test guesses of later ones.
+func putPlainLeaf(preimage []types.Hash, record *accountRecord, index int, assets []Asset, reservations orderedIndex) {
+	const multiplier, indexMask = 0x9e3779b97f4a7c15, 1<<27 - 1 // The mask covers MaxAccounts.
 	account := types.Account{ID: record.id, Firm: record.firm, Asset: assets[record.assetIndex].Asset, Balance: record.balance, IsClosed: record.isClosed}
+	account.Reserved = record.getReserved(reservations)
 	account.PutLeaf(&preimage[0], &preimage[1], &types.Salt{})
-	binary.BigEndian.PutUint64(preimage[0][:], uint64(index))
+	binary.BigEndian.PutUint64(preimage[0][:], uint64(account.Reserved)*multiplier&^indexMask|uint64(index))
 	binary.BigEndian.PutUint64(preimage[0][8:], uint64(record.balance))
 }
 
@@ -51,7 +55,7 @@ func (t *accountTree) encryptSalt(preimage *types.Hash) {
 // getLeafPreimage returns the salted leaf preimage of the record at index, as two hashes.
 func (t *accountTree) getLeafPreimage(record *accountRecord, index int, assets []Asset) []types.Hash {
 	preimage := make([]types.Hash, 2)
-	putPlainLeaf(preimage, record, index, assets)
+	putPlainLeaf(preimage, record, index, assets, t.reservations)
 	t.encryptSalt(&preimage[0])
 	return preimage
 }
@@ -118,14 +122,15 @@ func releaseTreeWorker(worker *treeWorker) {
 type treeUpdate struct {
 	tree         *accountTree
 	assets       []Asset
+	reservations orderedIndex
 	accountCount int
 	workers      []*treeWorker
 	root         types.Hash
 }
 
 // computeUpdate hashes the nodes above changes, which are in leaf order, without modifying the tree.
-func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, assets []Asset) *treeUpdate {
-	update := &treeUpdate{tree: t, assets: assets, accountCount: accountCount}
+func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, assets []Asset, reservations orderedIndex) *treeUpdate {
+	update := &treeUpdate{tree: t, assets: assets, reservations: reservations, accountCount: accountCount}
 	if len(changes) == 0 {
 		update.root = t.getRoot()
 		return update
@@ -195,7 +200,7 @@ func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) []
 		}
 		leafCount := 2 * run.count
 		for leaf := range leafCount {
-			putPlainLeaf(worker.scratch[2*leaf:], &leafRecords[leaf], 2*int(run.indexes[leaf/2])+leaf%2, u.assets)
+			putPlainLeaf(worker.scratch[2*leaf:], &leafRecords[leaf], 2*int(run.indexes[leaf/2])+leaf%2, u.assets, u.reservations)
 		}
 		for leaf := range leafCount {
 			u.tree.encryptSalt(&worker.scratch[2*leaf])
@@ -278,7 +283,7 @@ func (t *accountTree) applyUpdate(update *treeUpdate) {
 		}
 		releaseTreeWorker(worker)
 	}
-	update.workers = nil
+	t.reservations, update.workers = update.reservations, nil
 }
 
 // buildLevels computes the tree from the table.
@@ -300,7 +305,7 @@ func (t *accountTree) rehashAccounts(changedAccounts []uint64, assets []Asset) {
 		}
 		if len(changes) >= updateLength || (len(changes) > 0 && wordIndex == len(changedAccounts)-1) {
 			t.resizeLevels(len(records))
-			t.applyUpdate(t.computeUpdate(changes, len(records), assets))
+			t.applyUpdate(t.computeUpdate(changes, len(records), assets, t.reservations))
 			changes = changes[:0]
 		}
 	}
@@ -325,7 +330,7 @@ func (t *accountTree) proveRange(first, count int, assets []Asset) types.Account
 	proven := types.AccountRange{FirstIndex: uint32(first), Accounts: make([]types.Account, count), Salts: make([]types.Salt, count)}
 	for offset := range count {
 		record := &records[first+offset]
-		proven.Accounts[offset], proven.Salts[offset] = record.toAccount(assets), types.Salt(t.getLeafPreimage(record, first+offset, assets)[0][:])
+		proven.Accounts[offset], proven.Salts[offset] = record.toAccount(assets, t.reservations), types.Salt(t.getLeafPreimage(record, first+offset, assets)[0][:])
 	}
 	proven.Path = crypto.ProveMerkleRange(first, count, len(records), func(depth, index int) types.Hash {
 		if depth > 0 {

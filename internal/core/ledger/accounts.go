@@ -16,10 +16,19 @@ type accountRecord struct {
 	firm       types.FirmID
 	assetIndex uint16
 	isClosed   bool
+	// hasReservation and mayHaveQueue spare all other accounts a lookup in the InstructionSet, from which they are derived.
+	hasReservation, mayHaveQueue bool
 }
 
-func (r *accountRecord) toAccount(assets []Asset) types.Account {
-	return types.Account{ID: r.id, Firm: r.firm, Asset: assets[r.assetIndex].Asset, Balance: r.balance, IsClosed: r.isClosed}
+func (r *accountRecord) getReserved(reservations orderedIndex) types.Amount {
+	if !r.hasReservation {
+		return 0
+	}
+	return getReserved(reservations, r.id)
+}
+
+func (r *accountRecord) toAccount(assets []Asset, reservations orderedIndex) types.Account {
+	return types.Account{ID: r.id, Firm: r.firm, Asset: assets[r.assetIndex].Asset, Balance: r.balance, Reserved: r.getReserved(reservations), IsClosed: r.isClosed}
 }
 
 // accountTable holds the accounts in leaf order, with an index by id.

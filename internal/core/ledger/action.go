@@ -45,7 +45,7 @@ func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.St
 func (e *Execution) newActionExecution(batch *types.Batch, outcomeIndex int) *actionExecution {
 	return &actionExecution{
 		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference, status: types.StatusSettled,
-		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
+		position: e.getPosition(outcomeIndex),
 	}
 }
 
@@ -89,6 +89,9 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 		return newRefusal(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
 	}
 	e.accounts.reserveAccounts(2 * types.MaxGroupTransfers)
+	if refusal, isExecuted := e.executeInstructionAction(decoded, payload); isExecuted {
+		return refusal
+	}
 	switch decoded := decoded.(type) {
 	case *action.SetKeys:
 		return e.getFirm().setKeys(decoded.Keys)
@@ -126,8 +129,6 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 		return e.revokeMandate(decoded)
 	case *action.SetDefaultAccount:
 		return e.setDefaultAccount(decoded.Account)
-	case *action.PostInstruction, *action.PostCycle, *action.CancelInstruction:
-		return newRefusal(types.StatusInvalidAction, "the ledger has no rule for an action of type %T", decoded)
 	}
 	panic(fmt.Sprintf("action of type %T has no rule", decoded))
 }

@@ -4,53 +4,116 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// FindDeadline returns the time from which batch gets StatusExpired, if it is an action with a deadline.
-func (d *Directory) FindDeadline(batch *types.Batch) (deadline types.Time, isFound bool) {
-	if batch.Kind != types.ActionBatch {
-		return 0, false
-	}
-	decoded, err := action.DecodeInProtocol(batch.Action, d.Protocol)
-	if err != nil {
-		return 0, false
-	}
-	var id action.GroupID
-	switch decoded := decoded.(type) {
-	case *action.Enact:
-		return decoded.Proposal.Deadline, true
-	case *action.PostGroup:
-		return decoded.Deadline, true
-	case *action.ApproveGroup:
-		id = decoded.Group
-	default:
-		return 0, false
-	}
-	groups, index := d.findGroup(id)
-	if index < 0 {
-		return 0, false
-	}
-	return groups[index].Deadline, true
+// getRowExpiryTime returns the latest deadline with which a row of the block of view is expired. The margin covers the time of every
+// block that is not late, so that a batch with many near deadlines is not deferred from each block to the next.
+func getRowExpiryTime(view *schedule.View) types.Time {
+	return view.Context.ParentTime + 2*types.Time(view.Parameters.BlockIntervalMs)
 }
 
-// FindOpenDeadline returns the earliest deadline of the actions in blockSlices that is after parentTime, or 0.
-func (d *Directory) FindOpenDeadline(blockSlices []*types.Slice, parentTime types.Time) (earliest types.Time) {
-	for _, slice := range blockSlices {
-		for _, batch := range slice.Batches {
-			deadline, isFound := d.FindDeadline(batch)
-			if isFound && deadline > parentTime && (earliest == 0 || deadline < earliest) {
-				earliest = deadline
+// GetHorizon returns the latest deadline of the instructions that a block with blockTime does not settle. It is blockTime, plus the
+// time by which the height has lasted longer than two intervals. So the longer a height takes, the longer its next
+// proposal may take before a deadline in it is overdue, and deadlines cannot stall the chain.
+func GetHorizon(view *schedule.View, blockTime types.Time) types.Time {
+	return blockTime + blockTime - min(blockTime, getRowExpiryTime(view))
+}
+
+// getEarlierDeadline returns the earlier of two deadlines, of which 0 means none.
+func getEarlierDeadline(left, right types.Time) types.Time {
+	if left == 0 || right == 0 {
+		return max(left, right)
+	}
+	return min(left, right)
+}
+
+// DeadlineFinder finds the deadlines that the batches of the block of View compare with the parent's time. It is immutable.
+type DeadlineFinder struct {
+	View         *schedule.View
+	Directory    *Directory
+	Instructions *InstructionSet
+}
+
+// FindOpenDeadline returns the earliest deadline of batches that execution treats as not reached, or 0. The block's time must be below it.
+func (f DeadlineFinder) FindOpenDeadline(batches []*types.Batch) (earliest types.Time) {
+	for _, batch := range batches {
+		if batch.Kind == types.ActionBatch {
+			if deadline := f.findActionDeadline(batch.Action); deadline > f.View.Context.ParentTime {
+				earliest = getEarlierDeadline(earliest, deadline)
+			}
+			continue
+		}
+		for row := 0; !batch.HasOnlyPlainRows() && row < len(batch.Transfers); row++ {
+			if deadline := batch.Transfers[row].Options.GetFields().Deadline; deadline > getRowExpiryTime(f.View) {
+				earliest = getEarlierDeadline(earliest, deadline)
 			}
 		}
 	}
 	return earliest
 }
 
+// FindSlicesDeadline is FindOpenDeadline for the batches of blockSlices.
+func (f DeadlineFinder) FindSlicesDeadline(blockSlices []*types.Slice) (earliest types.Time) {
+	for _, slice := range blockSlices {
+		earliest = getEarlierDeadline(earliest, f.FindOpenDeadline(slice.Batches))
+	}
+	return earliest
+}
+
+// FindBlockDeadline returns the earliest deadline of anything that block can settle or enact, or 0. instructions are those after its batches.
+func (f DeadlineFinder) FindBlockDeadline(block *types.Block, instructions *InstructionSet) types.Time {
+	earliest, horizon := f.FindSlicesDeadline(block.Slices), GetHorizon(f.View, block.Header.Payload.Time)
+	for firm := range getIndexedFirms(&instructions.deadlines) {
+		if entry, isFound := instructions.deadlines.findEntry(getFirmKey(firm, uint64(horizon)+1, 0), 0); isFound && entry.key.getFirm() == firm {
+			earliest = getEarlierDeadline(earliest, types.Time(entry.key.getValue()))
+		}
+	}
+	return earliest
+}
+
+// findActionDeadline returns the time from which the action with payload gets StatusExpired, or 0 if it has none or can take effect
+// only in the closing step.
+func (f DeadlineFinder) findActionDeadline(payload []byte) types.Time {
+	decoded, err := action.DecodeInProtocol(payload, f.Directory.Protocol)
+	if err != nil {
+		return 0
+	}
+	switch decoded := decoded.(type) {
+	case *action.Enact:
+		return decoded.Proposal.Deadline
+	case *action.PostGroup:
+		return decoded.Deadline
+	case *action.ApproveGroup:
+		if groups, index := f.Directory.findGroup(decoded.Group); index >= 0 {
+			return groups[index].Deadline
+		}
+		if instruction := f.Instructions.findByID(decoded.Group); instruction != nil && instruction.Kind == PostedGroupInstruction {
+			return instruction.Deadline
+		}
+	}
+	return 0
+}
+
+func (d *Directory) getGroups(poster types.FirmID) []*PendingGroup {
+	if int(poster) >= len(d.Firms) {
+		return nil
+	}
+	return d.Firms[poster].Groups
+}
+
 // findGroup returns the groups of the poster of id, and the index of id among them or -1.
 func (d *Directory) findGroup(id action.GroupID) (groups []*PendingGroup, index int) {
-	if int(id.GetPoster()) < len(d.Firms) {
-		groups = d.Firms[id.GetPoster()].Groups
-	}
+	groups = d.getGroups(id.GetPoster())
 	return groups, slices.IndexFunc(groups, func(group *PendingGroup) bool { return group.ID == id })
+}
+
+// findGroupByReference returns the group that poster has posted with reference, or nil.
+func (d *Directory) findGroupByReference(poster types.FirmID, reference string) *PendingGroup {
+	groups := d.getGroups(poster)
+	if index := slices.IndexFunc(groups, func(group *PendingGroup) bool { return group.Reference == reference }); index >= 0 {
+		return groups[index]
+	}
+	return nil
 }

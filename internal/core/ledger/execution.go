@@ -14,12 +14,16 @@ const prefetchRowCount = 256
 
 // Execution runs the batches of one block on private copies of what they change.
 type Execution struct {
-	ledger           *Ledger
-	view             *schedule.View
-	offenses         OffenseRegistry
-	directory        *Directory
-	accounts         accountOverlay
-	references       windowOverlay
+	ledger     *Ledger
+	view       *schedule.View
+	offenses   OffenseRegistry
+	directory  *Directory
+	accounts   accountOverlay
+	references windowOverlay
+	// instructions is the ledger's own set until editInstructions.
+	instructions *InstructionSet
+	// outcomeOffset is 0, except in a Replay, whose results have only the effects.
+	outcomeOffset    int
 	hasProtocol1Keys bool
 	results          *Results
 	buffers          executionBuffers
@@ -37,13 +41,15 @@ type executionBuffers struct {
 	// rowIDs and rowAccounts are scratch space for one run.
 	rowIDs      []types.AccountID
 	rowAccounts []*overlayAccount
+	// netDebits is scratch space for one instruction.
+	netDebits []netDebit
 }
 
 // Begin starts the block that view decides. It does not modify the ledger.
 func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme types.Scheme) *Execution {
 	key := l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(view.GetHeight())))
 	execution := &Execution{
-		ledger: l, view: view, offenses: offenses, directory: l.directory, scheme: scheme,
+		ledger: l, view: view, offenses: offenses, directory: l.directory, instructions: l.instructions, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
 		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
 		results: newResults(key, &view.Context),
@@ -129,31 +135,34 @@ func (e *Execution) resolveRowAccounts(batches []*types.Batch, rowCount int) []*
 func (e *Execution) executeBatch(batch *types.Batch, rows *preparedRows, accounts []*overlayAccount) {
 	first := e.results.GetOutcomeCount()
 	statuses := e.results.appendBatch(batch)
-	if !e.useKeys(batch, rows, statuses, first) {
-		return
-	}
-	settleRow := func(row int) types.Status {
-		return e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.GetRowFirm(row), false)
-	}
-	switch batch.Kind {
-	case types.ActionBatch:
-		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
+	isPlain := batch.Kind != types.ActionBatch && !hasRowOptions(batch)
+	switch {
+	case !e.useKeys(batch, rows, statuses, first, isPlain):
+	case batch.Kind == types.ActionBatch:
+		status := types.StatusDuplicateReference
+		if keys := e.listActionKeys(batch); !e.isDuplicateAction(batch, keys) {
+			status = e.executeAction(batch, first) // It may append effects, which moves statuses.
+			e.references.addEntries(keys.listEntries(status, first))
+		}
 		e.results.statuses[first] = status
-		e.references.addEntries(e.listPostedEntries(batch, status, first))
-	case types.GroupBatch:
-		e.settleAtomically(batch.Transfers, statuses, nil, settleRow)
+	case !isPlain:
+		e.executeConditionalBatch(batch, rows, accounts, statuses, first)
+	case batch.Kind == types.GroupBatch:
+		e.settleAtomically(batch.Transfers, statuses, nil, func(row int) types.Status {
+			return e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.GetRowFirm(row), false)
+		})
 	default:
 		for row, status := range statuses {
 			if status != types.StatusDuplicateReference {
-				statuses[row] = settleRow(row)
+				statuses[row] = e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.Signers[0].Firm, false)
 			}
 		}
 	}
 }
 
-// useKeys uses the batch's id and references, and reports whether the batch executes. If not, statuses
+// useKeys uses the batch's id and, if isPlain, its references, and reports whether the batch executes. If not, statuses
 // are final. If so, they mark the rows whose reference was already used.
-func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []types.Status, first int) bool {
+func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []types.Status, first int, isPlain bool) bool {
 	e.references.lockTable(2*len(statuses) + 2)
 	defer e.references.unlockTable()
 	if len(e.references.entries) == 0 && e.view.Protocol != types.Protocol1 {
@@ -167,10 +176,8 @@ func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []t
 	case !e.directory.IsAuthorized(batch):
 		fillStatuses(statuses, types.StatusUnauthorized)
 		return false
-	case batch.Kind == types.ActionBatch:
-		statuses[0] = types.StatusDuplicateReference
-		key, extendedKey := e.getActionKeys(batch)
-		return !e.postsDuplicate(batch) && e.useRow(key, extendedKey, batch, 0, first)
+	case !isPlain:
+		return true
 	case batch.Kind == types.GroupBatch:
 		return e.useGroupKeys(batch, rows, statuses, first)
 	}
@@ -221,10 +228,10 @@ func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []type
 		}
 		for _, transfer := range transfers[:row] {
 			// The order does not matter: intermediate values may wrap, and the final ones are exact.
-			e.accounts.getAccount(transfer.Credit).balance -= transfer.Amount
-			debit := e.accounts.getAccount(transfer.Debit)
+			debit, credit := e.accounts.getAccount(transfer.Debit), e.accounts.getAccount(transfer.Credit)
+			credit.balance -= transfer.Amount
 			if debit.balance += transfer.Amount; !slices.Contains(approvedFirms, debit.firm) {
-				e.addToDailySum(debit.firm, transfer.Asset, -transfer.Amount)
+				e.addToDailySum(debit.firm, credit.firm, transfer.Asset, -transfer.Amount)
 			}
 		}
 		fillStatuses(statuses[:row], types.StatusGroupFailed)
@@ -233,43 +240,70 @@ func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []type
 	}
 }
 
-// settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
-// isApproved says that two of its keys have approved, so that its threshold does not apply.
-func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID, isApproved bool) types.Status {
+// checkTransfer returns the first cause, other than a threshold and funds, for which firm cannot make transfer, or types.StatusSettled.
+func (e *Execution) checkTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID) types.Status {
 	firms := e.directory.Firms
 	switch {
 	case !debit.isOpen() || !credit.isOpen():
 		return types.StatusUnknownAccount
 	case debit.firm != firm:
 		return types.StatusNotAccountOwner
+	case !transfer.Options.IsZero() && !isExpectedPayee(transfer.Options, credit.firm):
+		return types.StatusPayeeMismatch
 	case firms[firm].Status == FirmSuspended || (firms[credit.firm].Status != FirmActive && credit.firm != firm):
 		return types.StatusSuspended
 	case debit.assetIndex != credit.assetIndex || e.directory.Assets[debit.assetIndex].Asset != transfer.Asset:
 		return types.StatusAssetMismatch
-	case !isApproved && firms[firm].IsAboveThreshold(transfer.Asset, transfer.Amount):
+	}
+	return types.StatusSettled
+}
+
+func isExpectedPayee(options types.RowOptions, owner types.FirmID) bool {
+	expected := options.GetFields().CreditFirm
+	return expected == nil || *expected == owner
+}
+
+// getAvailable returns the balance of account without its reservations.
+func (e *Execution) getAvailable(account *accountRecord) types.Amount {
+	return account.balance - account.getReserved(e.instructions.reservations)
+}
+
+// settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
+// isApproved says that two of its keys have approved, so that its threshold does not apply.
+func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID, isApproved bool) types.Status {
+	if status := e.checkTransfer(transfer, debit, credit, firm); status != types.StatusSettled {
+		return status
+	}
+	isLimited := !isApproved && len(e.directory.Firms[firm].Thresholds) > 0
+	if isLimited && e.directory.findLimit(firm, credit.firm, transfer.Asset).isExceededBy(transfer.Amount) {
 		return types.StatusApprovalRequired
-	case debit.balance < transfer.Amount:
+	}
+	if e.getAvailable(&debit.accountRecord) < transfer.Amount {
 		return types.StatusInsufficientFunds
 	}
 	// The supply bounds the sum of both balances, so the credit cannot overflow.
 	debit.balance -= transfer.Amount
 	credit.balance += transfer.Amount
 	debit.state, credit.state = overlayModified, overlayModified
-	if !isApproved {
-		e.addToDailySum(firm, transfer.Asset, transfer.Amount)
+	if isLimited {
+		e.addToDailySum(firm, credit.firm, transfer.Asset, transfer.Amount)
 	}
 	return types.StatusSettled
 }
 
-// Finish computes the Merkle trees and ends the execution.
-func (e *Execution) Finish() *Update {
+// Finish runs the closing step for a block with blockTime, computes the Merkle trees and ends the execution.
+func (e *Execution) Finish(blockTime types.Time) *Update {
+	e.closeBlock(blockTime)
 	if e.directory != e.ledger.directory {
 		e.directory.seal()
 	}
-	update := &Update{Results: e.results, Directory: e.directory, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount}
+	update := &Update{
+		Results: e.results, Directory: e.directory, Instructions: e.instructions, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount,
+	}
 	var waitGroup sync.WaitGroup
 	for _, task := range []func(){
 		func() { e.results.GetRoot() },
+		func() { e.instructions.seal() },
 		func() {
 			block := newHeightEntries(e.view.GetHeight(), e.references.entries)
 			update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
@@ -285,7 +319,7 @@ func (e *Execution) Finish() *Update {
 		}
 	}
 	update.changes = e.accounts.sortChanges(&e.buffers)
-	update.tree = e.ledger.tree.computeUpdate(update.changes, e.accounts.accountCount, e.directory.Assets)
+	update.tree = e.ledger.tree.computeUpdate(update.changes, e.accounts.accountCount, e.directory.Assets, e.instructions.reservations)
 	waitGroup.Wait()
 	e.buffers.accountSlots, e.buffers.entries = e.accounts.slots, e.references.entries
 	update.buffers = new(e.buffers)

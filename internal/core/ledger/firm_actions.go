@@ -118,8 +118,8 @@ func (e *actionExecution) debitAccount(movement action.Movement) *Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if account.balance < movement.Amount {
-		return newRefusal(types.StatusInsufficientFunds, "account %d holds less than %s", account.id, movement.Asset.FormatAmount(movement.Amount))
+	if e.getAvailable(account) < movement.Amount {
+		return newRefusal(types.StatusInsufficientFunds, "account %d has less than %s available", account.id, movement.Asset.FormatAmount(movement.Amount))
 	}
 	account.balance -= movement.Amount
 	e.appendMovement(types.DebitOutcome, types.Transfer{Debit: account.id, Amount: movement.Amount, Asset: movement.Asset})

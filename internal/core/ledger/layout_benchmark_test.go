@@ -29,7 +29,7 @@ func (t *denseTree) updateLeaves(salter *accountTree, changes []changedAccount, 
 	indexes, preimage := make([]int, len(changes)), make([]types.Hash, 2)
 	for offset := range changes {
 		indexes[offset] = int(changes[offset].index)
-		putPlainLeaf(preimage, &changes[offset].accountRecord, indexes[offset], assets)
+		putPlainLeaf(preimage, &changes[offset].accountRecord, indexes[offset], assets, orderedIndex{})
 		salter.encryptSalt(&preimage[0])
 		*(*[sha256.Size]byte)(t.levels[0][indexes[offset]*sha256.Size:]) = sha256.Sum256(append(append(make([]byte, 0, 64), preimage[0][:]...), preimage[1][:]...))
 	}
@@ -66,7 +66,9 @@ func BenchmarkTreeLayouts(b *testing.B) {
 	zipf, indexByRank := rand.NewZipf(random, 1.1, 20, accountCount-1), random.Perm(accountCount)
 	tree := &accountTree{table: &accountTable{records: make([]accountRecord, accountCount)}, saltCipher: newSaltCipher(saltKey{1})}
 	tree.buildLevels(assets)
-	updateTree := func(changes []changedAccount) { tree.applyUpdate(tree.computeUpdate(changes, accountCount, assets)) }
+	updateTree := func(changes []changedAccount) {
+		tree.applyUpdate(tree.computeUpdate(changes, accountCount, assets, orderedIndex{}))
+	}
 	runLayout := func(name string, updateCount int, update func([]changedAccount)) {
 		for _, transferCount := range []int{15_000, 300_000} {
 			b.Run(fmt.Sprintf("%s/transfers=%d", name, transferCount), func(b *testing.B) {

@@ -18,12 +18,13 @@ import (
 
 // Ledger is the committed state. Accounts and references are in pointer-free arrays.
 type Ledger struct {
-	saltSeed  crypto.Seed
-	accounts  accountTable
-	tree      accountTree
-	window    referenceWindow
-	directory *Directory
-	digests   ReferenceDigests
+	saltSeed     crypto.Seed
+	accounts     accountTable
+	tree         accountTree
+	window       referenceWindow
+	directory    *Directory
+	digests      ReferenceDigests
+	instructions *InstructionSet
 	// spareBuffers is nil while an execution uses them.
 	spareBuffers atomic.Pointer[executionBuffers]
 	// The counts of the last block with batches size the buffers of the next execution.
@@ -46,7 +47,7 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 	if err := file.bindToGenesis(directory); err != nil {
 		return nil, err
 	}
-	ledger, err := assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()})
+	ledger, err := assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal(), instructions: new(InstructionSet)})
 	if err == nil {
 		ledger.IndexWindow()
 	}
@@ -56,7 +57,7 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 // assembleLedger builds the account index and the tree over content, and keeps its slices. The balances
 // are those in content.records.
 func assembleLedger(content *Snapshot) (*Ledger, error) {
-	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory, digests: content.digests}
+	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory, digests: content.digests, instructions: content.instructions}
 	for index := range content.records {
 		if record := &content.records[index]; int(record.firm) >= len(ledger.directory.Firms) {
 			return nil, fmt.Errorf("account %d belongs to unknown firm %d", record.id, record.firm)
@@ -66,10 +67,32 @@ func assembleLedger(content *Snapshot) (*Ledger, error) {
 	if err := ledger.accounts.indexRecords(0); err != nil {
 		return nil, err
 	}
-	ledger.tree = accountTree{table: &ledger.accounts, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
+	if err := ledger.markInstructionAccounts(); err != nil {
+		return nil, err
+	}
+	ledger.tree = accountTree{table: &ledger.accounts, reservations: ledger.instructions.reservations, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
 	ledger.tree.buildLevels(ledger.directory.Assets)
 	ledger.window.heights = content.heights
 	return ledger, nil
+}
+
+// markInstructionAccounts derives the flags of the accounts from the instructions.
+func (l *Ledger) markInstructionAccounts() error {
+	for instruction := range l.instructions.GetOpenInstructions() {
+		for legIndex := range instruction.Legs {
+			leg, isQueued := &instruction.Legs[legIndex], instruction.queue.isQueued && int(instruction.queue.leg) == legIndex
+			if !leg.IsReserved && !isQueued {
+				continue
+			}
+			index, isFound := l.accounts.findIndex(leg.Debit)
+			if !isFound {
+				return fmt.Errorf("%w: instruction %d debits the unknown account %d", types.ErrMalformed, instruction.sequence, leg.Debit)
+			}
+			record := &l.accounts.records[index]
+			record.hasReservation, record.mayHaveQueue = record.hasReservation || leg.IsReserved, record.mayHaveQueue || isQueued
+		}
+	}
+	return nil
 }
 
 // IndexWindow prepares the reference window for lookups. The roots must be authentic, because forged
@@ -101,18 +124,21 @@ type Roots struct {
 	Remainder types.Hash
 }
 
-func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries, digests ReferenceDigests) types.Hash {
+func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries, digests ReferenceDigests, instructions *InstructionSet) types.Hash {
 	windowHash := hashHeights(heights)
-	return crypto.HashTagged("zuvaro/ledger/v1", digests.appendTo(slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:]), directory))
+	return crypto.HashTagged("zuvaro/ledger/v1", instructions.appendHash(digests.appendTo(slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:]), directory)))
 }
 
 // GetRoots returns the roots of the committed state.
 func (l *Ledger) GetRoots() Roots {
-	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights, l.digests)}
+	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights, l.digests, l.instructions)}
 }
 
 // GetDirectory returns the committed directory.
 func (l *Ledger) GetDirectory() *Directory { return l.directory }
+
+// GetInstructions returns the committed instructions.
+func (l *Ledger) GetInstructions() *InstructionSet { return l.instructions }
 
 // GetAccount returns the account with id, open or closed.
 func (l *Ledger) GetAccount(id types.AccountID) (types.Account, bool) {
@@ -120,7 +146,7 @@ func (l *Ledger) GetAccount(id types.AccountID) (types.Account, bool) {
 	if !isFound {
 		return types.Account{}, false
 	}
-	return l.accounts.records[index].toAccount(l.directory.Assets), true
+	return l.accounts.records[index].toAccount(l.directory.Assets, l.instructions.reservations), true
 }
 
 // ProveAccount returns the path from the account with id to Roots.Accounts. The caller fills in
@@ -143,6 +169,8 @@ type Update struct {
 	Results *Results
 	// Directory is the directory after the block's batches.
 	Directory *Directory
+	// Instructions are those after the block.
+	Instructions *InstructionSet
 
 	ledger           *Ledger
 	changes          []changedAccount
@@ -157,7 +185,7 @@ type Update struct {
 
 // GetRoots returns the roots after Apply(u, directory).
 func (u *Update) GetRoots(directory *Directory) Roots {
-	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights, u.digests)}
+	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights, u.digests, u.Instructions)}
 }
 
 // Apply commits update, which was computed on the current state, and invalidates all other updates and
@@ -166,7 +194,7 @@ func (l *Ledger) Apply(update *Update, directory *Directory) {
 	l.applyAccounts(update.changes, update.tree.accountCount)
 	l.tree.applyUpdate(update.tree)
 	l.window.installHeights(update.heights, &update.references)
-	l.directory, l.digests = directory, update.digests
+	l.directory, l.digests, l.instructions = directory, update.digests, update.Instructions
 	if entryCount := update.references.entries.getCount(); entryCount > 0 {
 		l.lastAccountCount, l.lastEntryCount = update.readAccountCount, entryCount
 		l.spareBuffers.Store(update.buffers)
@@ -179,7 +207,8 @@ func (l *Ledger) applyAccounts(changes []changedAccount, accountCount int) {
 	l.accounts.records = resizeArray(l.accounts.records, accountCount)
 	for index := range changes {
 		if change, record := &changes[index], &l.accounts.records[changes[index].index]; int(change.index) < oldCount {
-			record.balance, record.isClosed = change.balance, change.isClosed // A Snapshot may be reading the other fields.
+			record.balance, record.isClosed = change.balance, change.isClosed // A Snapshot may be reading the id, the firm and the asset.
+			record.hasReservation, record.mayHaveQueue = change.hasReservation, change.mayHaveQueue
 		} else {
 			*record = change.accountRecord
 		}

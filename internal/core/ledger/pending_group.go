@@ -27,7 +27,8 @@ func (s GroupState) String() string {
 	return [...]string{"pending", "settled", "withdrawn", "expired"}[s]
 }
 
-// PendingGroup is an immutable posted group.
+// PendingGroup is an immutable group that was posted before types.Protocol4, in which a post opens an Instruction instead.
+// One that is pending at the upgrade still ends by the rules of this file.
 type PendingGroup struct {
 	ID        action.GroupID
 	Reference string
@@ -75,19 +76,6 @@ func (d *Directory) GetMissingFirms(group *PendingGroup, debitFirms []types.Firm
 	return missing
 }
 
-func (d *Directory) canApprove(signer types.Signer) bool {
-	return d.GetKeyRoles(signer.Firm, signer.Key)&(types.RoleSubmit|types.RoleApprove) != 0
-}
-
-func (d *Directory) countApprovals(approvals []types.Signer, firm types.FirmID) (count int) {
-	for _, signer := range approvals {
-		if signer.Firm == firm && d.canApprove(signer) {
-			count++
-		}
-	}
-	return count
-}
-
 // getDebitFirms returns the owner of each row's debit account. Accounts are never deleted.
 func (e *actionExecution) getDebitFirms(rows []action.GroupRow) []types.FirmID {
 	firms := make([]types.FirmID, len(rows))
@@ -98,22 +86,9 @@ func (e *actionExecution) getDebitFirms(rows []action.GroupRow) []types.FirmID {
 }
 
 func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
-	firm, now := e.getFirm(), e.view.Context.ParentTime
-	if now >= post.Deadline {
-		return newRefusal(types.StatusExpired, "the deadline %s has passed", post.Deadline.ToTime())
-	}
-	isParty := false
-	for _, row := range post.Rows {
-		for _, id := range []types.AccountID{row.Debit, row.Credit} {
-			account, refusal := e.requireAssetAccount(id, row.Asset, false)
-			if refusal != nil {
-				return refusal
-			}
-			isParty = isParty || account.firm == firm.ID
-		}
-	}
-	if !isParty {
-		return newRefusal(types.StatusNotAccountOwner, "firm %q owns no account of the group", firm.Name)
+	firm := e.getFirm()
+	if _, refusal := e.resolvePostedLegs(listRowTransfers(post.Rows, e.reference), post.Deadline); refusal != nil {
+		return refusal
 	}
 	group := &PendingGroup{ID: post.GetID(firm.ID, e.reference), Reference: e.reference, PostGroup: *post, areRowsChecked: e.view.Protocol >= types.Protocol3}
 	if slices.ContainsFunc(firm.Groups, func(earlier *PendingGroup) bool { return earlier.ID == group.ID }) {
@@ -176,41 +151,22 @@ func (e *actionExecution) withdrawGroup(id action.GroupID) *Refusal {
 // Otherwise the action gets unsettledStatus.
 func (e *actionExecution) addApproval(group *PendingGroup, unsettledStatus types.Status) *Refusal {
 	debitFirms := e.getDebitFirms(group.Rows)
-	group.Approvals = slices.DeleteFunc(slices.Clone(group.Approvals), func(signer types.Signer) bool {
-		return signer == e.signer || !e.directory.canApprove(signer)
-	})
-	if slices.Contains(debitFirms, e.signer.Firm) && e.directory.countApprovals(group.Approvals, e.signer.Firm) < 2 {
-		group.Approvals = append(group.Approvals, e.signer)
-	}
+	group.Approvals = e.directory.addApproval(group.Approvals, e.signer, slices.Contains(debitFirms, e.signer.Firm))
 	if len(e.directory.GetMissingFirms(group, debitFirms)) > 0 {
 		if e.view.Protocol >= types.Protocol2 {
 			e.status = unsettledStatus
 		}
 		return nil
 	}
-	transfers, statuses := group.getTransfers(), make([]types.Status, len(group.Rows))
-	approvedFirms := slices.DeleteFunc(slices.Clone(debitFirms), func(firm types.FirmID) bool { return e.directory.countApprovals(group.Approvals, firm) < 2 })
-	e.settleAtomically(transfers, statuses, approvedFirms, func(row int) types.Status {
-		transfer, isApproved := &transfers[row], slices.Contains(approvedFirms, debitFirms[row])
-		return e.settleTransfer(transfer, e.accounts.resolveAccount(transfer.Debit), e.accounts.resolveAccount(transfer.Credit), debitFirms[row], isApproved)
-	})
-	for row, status := range statuses {
-		if status != types.StatusSettled && status != types.StatusGroupFailed {
-			return newRefusal(status, "row %d of the group cannot settle", row+1)
-		}
+	if refusal := e.settleApprovedRows(group.getTransfers(), group.Approvals); refusal != nil {
+		return refusal
 	}
 	e.appendGroupRows(group, types.StatusSettled)
 	group.state, group.End = GroupSettled, e.position
 	return nil
 }
 
-func (g *PendingGroup) getTransfers() []types.Transfer {
-	transfers := make([]types.Transfer, len(g.Rows))
-	for index, row := range g.Rows {
-		transfers[index] = types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset, Reference: g.Reference}
-	}
-	return transfers
-}
+func (g *PendingGroup) getTransfers() []types.Transfer { return listRowTransfers(g.Rows, g.Reference) }
 
 // appendGroupRows adds the final outcome of each row, under the poster's firm and reference.
 func (e *Execution) appendGroupRows(group *PendingGroup, status types.Status) {

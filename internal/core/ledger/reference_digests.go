@@ -143,12 +143,13 @@ func (r *Results) ListReferenceEntries(isSelected func(types.FirmID) bool, isLeg
 		*list = AppendQueryEntries(*list, firm, query, index)
 	}
 	for index, outcome := range r.GetFirmOutcomes(isSelected) {
-		isEffect := index >= r.getExpiredRowCount() && r.effects[index] != nil
-		if !outcome.Status.UsesReference() || (isEffect && (!isLegacy || outcome.Kind != types.TransferOutcome)) {
+		isEffect := index >= r.getExpiredRowCount() && r.findEffect(index) != nil
+		isTradeReference := outcome.Kind == types.ReferenceOutcome && outcome.Status.IsInterim()
+		if !outcome.Status.UsesReference() || (isEffect && !isTradeReference && (!isLegacy || outcome.Kind != types.TransferOutcome)) {
 			continue
 		}
 		addEntries(outcome.Firm, outcome.GetReferenceQuery(), index)
-		if hasRows := outcome.Status == types.StatusPending || (outcome.Status == types.StatusSettled && !isLegacy); outcome.Action == nil || !hasRows {
+		if hasRows := outcome.Status == types.StatusPending || (outcome.Status == types.StatusSettled && !isLegacy); outcome.Kind != types.ActionOutcome || !hasRows {
 			continue
 		}
 		for row, transfer := range action.ListPostedTransfers(&r.batches[r.findBatch(index)].BatchBody) {
@@ -165,7 +166,7 @@ func (r *Results) ListReferenceEntries(isSelected func(types.FirmID) bool, isLeg
 func (r *Results) addEndEntries(entries *ReferenceEntries, isSelected func(types.FirmID) bool) {
 	for index, row := range r.GetResolutions() {
 		if isSelected(row.Firm) {
-			key, list := getRowKey(types.Protocol4, row.Firm, types.ReferenceQuery{Reference: row.Transfer.Reference, Terms: types.ActionTerms}), entries.getList(row.Firm)
+			key, list := getRowKey(types.Protocol4, row.Firm, types.ReferenceQuery{Reference: row.GetReference(), Terms: types.ActionTerms}), entries.getList(row.Firm)
 			*list = append(*list, key.getLogEntry(uint32(index)).MarkAsEnd())
 		}
 	}

@@ -29,7 +29,7 @@ func (l *Ledger) BeginReplay(lastHeight types.Height) *Replay {
 
 // ApplyResults applies the results of the block that execution was begun for, and returns the
 // directory after its batches. The caller passes that, after convictions and cutoff, to SetDirectory.
-func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Directory, error) {
+func (r *Replay) ApplyResults(execution *Execution, results *Results, blockTime types.Time) (*Directory, error) {
 	r.entries = r.entries[:0]
 	for batchIndex, batch := range results.GetBatches() {
 		first, count := results.GetRangeAt(batchIndex)
@@ -42,6 +42,9 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 		}
 	}
 	if err := r.addAmounts(); err != nil {
+		return nil, err
+	}
+	if err := r.closeBlock(execution, results, blockTime); err != nil {
 		return nil, err
 	}
 	if execution.directory != r.ledger.directory {
@@ -73,24 +76,21 @@ func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses [
 		return
 	}
 	r.entries = r.entries.appendEntry(new(getBatchKey(&batch.ID)), first)
-	appendRow := func(key, extendedKey *windowKey, row int) {
-		if r.entries = r.entries.appendEntry(key, first+row); extendedKey != nil {
-			r.entries = r.entries.appendEntry(extendedKey, first+row)
-		}
-	}
 	switch {
 	case statuses[0] == types.StatusUnauthorized && !execution.directory.IsAuthorized(batch):
 	case batch.Kind != types.TransferBatch && slices.Contains(statuses, types.StatusDuplicateReference):
 	case batch.Kind == types.ActionBatch:
-		key, extendedKey := execution.getActionKeys(batch)
-		appendRow(key, extendedKey, 0)
-		r.entries = append(r.entries, execution.listPostedEntries(batch, statuses[0], first)...)
+		r.entries = append(r.entries, execution.listActionKeys(batch).listEntries(statuses[0], first)...)
 	default:
 		prepared := prepareKeys(execution.view.Protocol, []*types.Batch{batch})
 		defer prepared.release()
 		for row, status := range statuses {
-			if status != types.StatusDuplicateReference {
-				appendRow(&prepared.rows.keys[row], prepared.rows.findExtendedKey(row), row)
+			if status == types.StatusDuplicateReference || status == types.StatusQueueFull {
+				continue
+			}
+			r.entries = r.entries.appendEntry(&prepared.rows.keys[row], first+row)
+			if extendedKey := prepared.rows.findExtendedKey(row); extendedKey != nil {
+				r.entries = r.entries.appendEntry(extendedKey, first+row)
 			}
 		}
 	}
@@ -101,6 +101,7 @@ func (r *Replay) settleBatch(execution *Execution, batch *types.Batch, statuses 
 	if batch.Kind == types.ActionBatch && statuses[0].IsAccepted() {
 		return r.repeatAction(execution, batch, first)
 	}
+	hasWaitingRow := slices.Contains(statuses, types.StatusWaiting)
 	for row := range batch.Transfers {
 		if transfer := &batch.Transfers[row]; statuses[row] == types.StatusSettled {
 			r.ids, r.amounts = append(r.ids, transfer.Debit, transfer.Credit), append(r.amounts, -transfer.Amount, transfer.Amount)
@@ -108,8 +109,16 @@ func (r *Replay) settleBatch(execution *Execution, batch *types.Batch, statuses 
 			if int(firm) >= len(execution.directory.Firms) {
 				return fmt.Errorf("a settled transfer names the unknown firm %d", firm)
 			}
-			execution.addToDailySum(firm, transfer.Asset, transfer.Amount)
+			if hasWaitingRow || !execution.directory.Firms[firm].hasDailyThreshold(transfer.Asset) {
+				continue
+			}
+			if credit, isFound := r.ledger.accounts.findIndex(transfer.Credit); isFound { // Otherwise addAmounts fails.
+				execution.addToDailySum(firm, r.ledger.accounts.records[credit].firm, transfer.Asset, transfer.Amount)
+			}
 		}
+	}
+	if hasWaitingRow {
+		return r.repeatStep(execution, first, func() error { return execution.reopenRows(batch, statuses, first) })
 	}
 	if len(r.ids) < prefetchRowCount {
 		return nil
@@ -133,14 +142,39 @@ func (r *Replay) addAmounts() error {
 	return nil
 }
 
-// repeatAction executes a settled action again, because results do not hold changes of the directory.
+// repeatAction executes a settled action again, because results do not hold changes of the directory and the instructions.
 func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeIndex int) error {
+	return r.repeatStep(execution, outcomeIndex+1, func() error {
+		if refusal := execution.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
+			return fmt.Errorf("the settled action at index %d is refused: %s", outcomeIndex, refusal.Reason)
+		}
+		return nil
+	})
+}
+
+// closeBlock executes the closing step again, because results do not hold the queue positions and cursors.
+func (r *Replay) closeBlock(execution *Execution, results *Results, blockTime types.Time) (err error) {
+	if execution.instructions.HasOpenInstructions() {
+		// The execution has not seen which accounts the block's rows have credited.
+		execution.editInstructions().uncheckedAccounts = execution.instructions.listQueueAccounts()
+		err = r.repeatStep(execution, results.getClosingIndex(), func() error {
+			execution.closeBlock(blockTime)
+			return nil
+		})
+	}
+	r.ledger.instructions = execution.instructions.seal()
+	return err
+}
+
+// repeatStep runs step, whose first effect has effectIndex, on the current accounts, and applies its changes to them.
+func (r *Replay) repeatStep(execution *Execution, effectIndex int, step func() error) error {
 	if err := r.addAmounts(); err != nil {
 		return err
 	}
 	execution.accounts = accountOverlay{base: &r.ledger.accounts, accountCount: len(r.ledger.accounts.records)}
-	if refusal := execution.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
-		return fmt.Errorf("the settled action at index %d is refused: %s", outcomeIndex, refusal.Reason)
+	execution.outcomeOffset = effectIndex - execution.results.GetOutcomeCount()
+	if err := step(); err != nil {
+		return err
 	}
 	changes := execution.accounts.sortChanges(&execution.buffers)
 	r.ledger.applyAccounts(changes, execution.accounts.accountCount)
@@ -161,6 +195,7 @@ func (r *Replay) Finish() error {
 			return fmt.Errorf("the keys of height %d were not loaded, and have not expired at height %d", block.height, r.lastHeight)
 		}
 	}
+	l.tree.reservations = l.instructions.reservations
 	l.tree.rehashAccounts(r.changedAccounts, l.directory.Assets)
 	l.IndexWindow()
 	return nil

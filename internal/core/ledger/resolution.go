@@ -9,16 +9,34 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// GetResolutions iterates in order over the outcomes that supersede the first outcome of their firm and
-// reference: the first row of each posted group that has ended in this block. They have no salts.
+// GetResolutions iterates in order over the outcomes that supersede the first outcome of their firm and reference: one for each
+// reference of each instruction that has ended in this block. For a post it is the first leg. They have no salts.
 func (r *Results) GetResolutions() iter.Seq2[int, *types.Outcome] {
 	return func(yield func(int, *types.Outcome) bool) {
+		var outcome types.Outcome
+		visit := func(index int) bool {
+			outcome = *r.findEffect(index)
+			return !r.isResolution(index, &outcome) || yield(index, &outcome)
+		}
 		for _, index := range slices.Sorted(maps.Keys(r.effects)) {
-			if effect := *r.effects[index]; effect.Kind == types.TransferOutcome && effect.GroupIndex == 0 && !yield(index, &effect) {
+			if !visit(index) {
 				return
 			}
 		}
+		for index := r.getClosingIndex(); index < len(r.statuses) && visit(index); index++ {
+		}
 	}
+}
+
+func (r *Results) isResolution(index int, effect *types.Outcome) bool {
+	switch {
+	case effect.Kind == types.ReferenceOutcome:
+		return !effect.Status.IsInterim()
+	case effect.GroupIndex == 0:
+		return effect.Kind == types.TransferOutcome || effect.GroupSize > 0 // A mint or a burn has no group.
+	}
+	previous := r.findEffect(max(index-1, 0))
+	return previous != nil && (previous.Firm != effect.Firm || previous.Transfer.Reference != effect.Transfer.Reference)
 }
 
 // IsResolvable reports whether the outcome at index can have a resolution. Besides an interim outcome,
@@ -28,11 +46,10 @@ func (r *Results) IsResolvable(index int) bool {
 		return r.statuses[index].IsInterim()
 	}
 	batchIndex := r.findBatch(index)
-	batch := r.batches[batchIndex]
-	if batch.Kind != types.ActionBatch || int(r.firstIndexes[batchIndex]) != index {
+	if batchIndex < 0 || int(r.firstIndexes[batchIndex]) != index || r.batches[batchIndex].Kind != types.ActionBatch {
 		return false
 	}
-	decoded, _ := action.Decode(batch.Action) // A settled action decodes.
+	decoded, _ := action.Decode(r.batches[batchIndex].Action) // A settled action decodes.
 	_, isPost := decoded.(*action.PostGroup)
 	return isPost
 }

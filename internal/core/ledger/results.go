@@ -30,6 +30,9 @@ type Results struct {
 	// effects holds, by outcome index, the unsalted outcomes that follow an action's own, and the rows of expired groups.
 	// Those precede the first batch.
 	effects map[int]*types.Outcome
+	// closing holds the unsalted outcomes of the closing step, which follow the last batch. isClosing says that it has begun.
+	closing   []types.Outcome
+	isClosing bool
 
 	// builder exists from the first hashed leaf until tree is set.
 	builder    *crypto.MerkleBuilder
@@ -54,21 +57,38 @@ func (r *Results) appendBatch(batch *types.Batch) []types.Status {
 	return r.statuses[first:]
 }
 
-// getExpiredRowCount returns the number of outcomes that belong to no batch.
+// getExpiredRowCount returns the number of outcomes before the first batch and the closing step.
 func (r *Results) getExpiredRowCount() int {
 	if len(r.batches) == 0 {
-		return len(r.statuses)
+		return r.getClosingIndex()
 	}
 	return int(r.firstIndexes[0])
 }
 
-// appendEffect adds an outcome to the last batch, which is an action, or before the first batch.
+func (r *Results) getClosingIndex() int { return len(r.statuses) - len(r.closing) }
+
+// GetClosingRange returns the first index and the number of the outcomes after the last batch: those of the instructions that
+// have expired or settled at the end of the block.
+func (r *Results) GetClosingRange() (first, count int) { return r.getClosingIndex(), len(r.closing) }
+
+// appendEffect adds an outcome to the closing step, or to the last batch, which is an action, or before the first batch.
 func (r *Results) appendEffect(effect types.Outcome) {
+	if r.statuses = append(r.statuses, effect.Status); r.isClosing {
+		r.closing = append(r.closing, effect)
+		return
+	}
 	if r.effects == nil {
 		r.effects = map[int]*types.Outcome{}
 	}
-	r.effects[len(r.statuses)] = &effect
-	r.statuses = append(r.statuses, effect.Status)
+	r.effects[len(r.statuses)-1] = new(effect)
+}
+
+// findEffect returns the outcome at index, or nil if that is a row or an action of a batch.
+func (r *Results) findEffect(index int) *types.Outcome {
+	if first := r.getClosingIndex(); index >= first {
+		return &r.closing[index-first]
+	}
+	return r.effects[index]
 }
 
 func (r *Results) hashOutcome(index int) types.Hash { return new(r.GetOutcome(index)).GetHash() }
@@ -92,13 +112,17 @@ func (r *Results) ProveRange(first, count int) []types.Hash {
 // GetOutcomeCount returns the number of outcomes.
 func (r *Results) GetOutcomeCount() int { return len(r.statuses) }
 
-// findBatch returns the index of the batch that has the outcome at index, or -1 for the row of an expired group.
+// findBatch returns the index of the last batch that starts at or before the outcome at index, or -1.
 func (r *Results) findBatch(index int) int {
 	return sort.Search(len(r.firstIndexes), func(batchIndex int) bool { return int(r.firstIndexes[batchIndex]) > index }) - 1
 }
 
-// fillOutcome sets outcome to the unsalted outcome at index, which belongs to batches[batchIndex].
+// fillOutcome sets outcome to the unsalted outcome at index. batchIndex is findBatch(index).
 func (r *Results) fillOutcome(outcome *types.Outcome, batchIndex, index int) {
+	if batchIndex < 0 || index >= r.getClosingIndex() {
+		*outcome = *r.findEffect(index)
+		return
+	}
 	batch, row := r.batches[batchIndex], index-int(r.firstIndexes[batchIndex])
 	switch {
 	case batch.Kind != types.ActionBatch:
@@ -118,11 +142,7 @@ func (r *Results) fillOutcome(outcome *types.Outcome, batchIndex, index int) {
 
 // GetOutcome returns the outcome at index, with its salt.
 func (r *Results) GetOutcome(index int) (outcome types.Outcome) {
-	if batchIndex := r.findBatch(index); batchIndex >= 0 {
-		r.fillOutcome(&outcome, batchIndex, index)
-	} else {
-		outcome = *r.effects[index]
-	}
+	r.fillOutcome(&outcome, r.findBatch(index), index)
 	outcome.Salt = types.Salt(r.GetSalts(index, 1))
 	return outcome
 }
@@ -154,6 +174,11 @@ func (r *Results) GetFirmOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[
 				}
 			}
 		}
+		for offset := range r.closing {
+			if outcome = r.closing[offset]; isSelected(outcome.Firm) && !yield(r.getClosingIndex()+offset, &outcome) {
+				return
+			}
+		}
 	}
 }
 
@@ -180,7 +205,7 @@ func (r *Results) GetBatches() []*types.Batch { return r.batches }
 
 // GetRangeAt returns the first index and the number of the outcomes of GetBatches()[batchIndex].
 func (r *Results) GetRangeAt(batchIndex int) (first, count int) {
-	first, end := int(r.firstIndexes[batchIndex]), len(r.statuses)
+	first, end := int(r.firstIndexes[batchIndex]), r.getClosingIndex()
 	if batchIndex+1 < len(r.batches) {
 		end = int(r.firstIndexes[batchIndex+1])
 	}

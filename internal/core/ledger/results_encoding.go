@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -17,6 +18,9 @@ const (
 	// subtreeResultsVersion has the subtree roots of the results tree, followed by results of an earlier version. Only large
 	// blocks of types.Protocol4 use it.
 	subtreeResultsVersion = 3
+	// closingResultsVersion is expiryResultsVersion with the outcomes of the closing step after the effects. Only results with such
+	// outcomes use it.
+	closingResultsVersion = 4
 )
 
 // Encode returns what DecodeResults needs besides the block: the salt key, the effects,
@@ -25,7 +29,7 @@ func (r *Results) Encode() []byte {
 	buffer := r.appendSubtreeRoots(nil)
 	versionOffset := len(buffer)
 	buffer = append(append(buffer, resultsVersion), r.saltKey[:]...)
-	if count := r.getExpiredRowCount(); count > 0 {
+	if count := r.getExpiredRowCount(); count > 0 || len(r.closing) > 0 {
 		buffer[versionOffset] = expiryResultsVersion
 		buffer = r.appendEffectList(buffer, 0, count)
 	}
@@ -35,6 +39,10 @@ func (r *Results) Encode() []byte {
 		}
 		first, count := r.GetRangeAt(batchIndex)
 		buffer = r.appendEffectList(buffer, first+1, count-1)
+	}
+	if first, count := r.GetClosingRange(); count > 0 {
+		buffer[versionOffset] = closingResultsVersion
+		buffer = r.appendEffectList(buffer, first, count)
 	}
 	next := 0
 	for index, status := range r.statuses {
@@ -48,10 +56,14 @@ func (r *Results) Encode() []byte {
 func (r *Results) appendEffectList(buffer []byte, first, count int) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(count))
 	for index := first; index < first+count; index++ {
-		effect := r.effects[index]
+		effect := r.findEffect(index)
 		buffer = binary.AppendUvarint(append(buffer, byte(effect.Kind)), uint64(effect.GroupSize))
 		buffer = binary.BigEndian.AppendUint16(binary.AppendUvarint(buffer, uint64(effect.GroupIndex)), uint16(effect.Firm))
-		buffer = effect.Transfer.AppendTo(buffer)
+		if effect.Action != nil {
+			buffer = append(codec.AppendBytes(buffer, effect.Action.Reference), effect.Action.Hash[:]...)
+		} else {
+			buffer = effect.Transfer.AppendTo(buffer)
+		}
 	}
 	return buffer
 }
@@ -73,7 +85,8 @@ func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 func decodeResults(context *types.Context, data []byte, batches iter.Seq[*types.Batch]) (*Results, error) {
 	results, err := codec.Decode(data, func(reader *codec.Reader) *Results {
 		subtreeCount := len(readSubtreeRoots(reader))
-		hasExpiredRows := reader.SkipPrefix(expiryResultsVersion)
+		hasClosing := reader.SkipPrefix(closingResultsVersion)
+		hasExpiredRows := hasClosing || reader.SkipPrefix(expiryResultsVersion)
 		if !hasExpiredRows {
 			reader.ExpectVersion("results", resultsVersion)
 		}
@@ -81,16 +94,16 @@ func decodeResults(context *types.Context, data []byte, batches iter.Seq[*types.
 		reader.ReadInto(key[:])
 		results := newResults(key, context)
 		if hasExpiredRows {
-			results.readExpiredRows(reader)
+			results.readEffects(reader, toInteger(!hasClosing), MaxBlockExpiries*types.MaxGroupTransfers)
 		}
 		for batch := range batches {
 			fillStatuses(results.appendBatch(batch), types.StatusSettled)
-			if batch.Kind != types.ActionBatch {
-				continue
+			if batch.Kind == types.ActionBatch {
+				results.readEffects(reader, 0, types.MaxLegs)
 			}
-			for _, effect := range codec.ReadList(reader, types.MaxLegs, readEffect) {
-				results.appendEffect(effect)
-			}
+		}
+		if results.isClosing = hasClosing; hasClosing {
+			results.readEffects(reader, 1, math.MaxInt32)
 		}
 		if subtreeCount > 0 && (!results.hasSubtreeRoots() || subtreeCount != crypto.CountSubtrees(len(results.statuses))) {
 			reader.Fail("results have %d subtree roots for %d outcomes", subtreeCount, len(results.statuses))
@@ -104,12 +117,14 @@ func decodeResults(context *types.Context, data []byte, batches iter.Seq[*types.
 	return results, nil
 }
 
-func (r *Results) readExpiredRows(reader *codec.Reader) {
-	for _, row := range codec.ReadList(reader, MaxBlockExpiries*types.MaxGroupTransfers, readEffect) {
-		r.appendEffect(row)
+// readEffects reads a list of minCount to maxCount outcomes.
+func (r *Results) readEffects(reader *codec.Reader, minCount, maxCount int) {
+	count := reader.ReadCount(maxCount, 1)
+	if count < minCount {
+		reader.Fail("the version of the results requires %d or more outcomes outside the batches, and they have %d", minCount, count)
 	}
-	if len(r.statuses) == 0 {
-		reader.Fail("results of version %d have no expired row", expiryResultsVersion)
+	for ; count > 0 && reader.GetError() == nil; count-- {
+		r.appendEffect(readEffect(reader))
 	}
 }
 
@@ -117,9 +132,14 @@ func readEffect(reader *codec.Reader) types.Outcome {
 	effect := types.Outcome{
 		Kind:      types.OutcomeKind(reader.ReadUint8()),
 		GroupSize: uint16(reader.ReadCount(types.MaxLegs, 0)), GroupIndex: uint16(reader.ReadCount(types.MaxLegs-1, 0)),
-		Firm: types.FirmID(reader.ReadUint16()), Transfer: types.ReadTransfer(reader), Status: types.StatusSettled,
+		Firm: types.FirmID(reader.ReadUint16()), Status: types.StatusSettled,
 	}
-	if effect.Kind != types.TransferOutcome && effect.Kind != types.CreditOutcome && effect.Kind != types.DebitOutcome {
+	switch effect.Kind {
+	case types.TransferOutcome, types.CreditOutcome, types.DebitOutcome:
+		effect.Transfer = types.ReadTransfer(reader)
+	case types.ReferenceOutcome:
+		effect.Action = &types.ActionSummary{Reference: reader.ReadString(types.MaxReferenceLength), Hash: types.ReadHash(reader)}
+	default:
 		reader.Fail("effect has kind %d", uint8(effect.Kind))
 	}
 	return effect
@@ -134,7 +154,7 @@ func (r *Results) readStatuses(reader *codec.Reader) {
 		}
 		next += int(settledCount)
 		r.statuses[next] = status
-		if effect := r.effects[next]; effect != nil {
+		if effect := r.findEffect(next); effect != nil {
 			effect.Status = status
 		}
 	}

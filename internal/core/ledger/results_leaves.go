@@ -60,7 +60,7 @@ func (r *Results) visitLeaves(index, end int, visit func([]types.Hash)) {
 		runEnd := min(index+prefetchRowCount, end)
 		if batchIndex := r.findBatch(runEnd - 1); batchIndex >= 0 { // A whole batch is faster.
 			first, count := r.GetRangeAt(batchIndex)
-			runEnd = min(first+count, end)
+			runEnd = max(runEnd, min(first+count, end))
 		}
 		buffer = r.appendSaltRange(buffer[:0], hasher, index, runEnd)
 		for salts := buffer; index < runEnd; {
@@ -73,15 +73,15 @@ func (r *Results) visitLeaves(index, end int, visit func([]types.Hash)) {
 
 // addLeaves adds the outcome at index to hasher, or its whole batch if salts covers that, and returns the number added.
 func (r *Results) addLeaves(hasher *types.OutcomeHasher, index int, salts []byte) int {
-	var outcome types.Outcome
-	if batchIndex := r.findBatch(index); batchIndex < 0 {
-		outcome = *r.effects[index]
-	} else if batch := r.batches[batchIndex]; batch.Kind != types.ActionBatch && int(r.firstIndexes[batchIndex]) == index && len(batch.Transfers)*saltSize <= len(salts) {
-		hasher.AddRows(batch, r.statuses[index:], salts)
-		return len(batch.Transfers)
-	} else {
-		r.fillOutcome(&outcome, batchIndex, index)
+	batchIndex := r.findBatch(index)
+	if batchIndex >= 0 && int(r.firstIndexes[batchIndex]) == index {
+		if batch := r.batches[batchIndex]; batch.Kind != types.ActionBatch && len(batch.Transfers)*saltSize <= len(salts) {
+			hasher.AddRows(batch, r.statuses[index:], salts)
+			return len(batch.Transfers)
+		}
 	}
+	var outcome types.Outcome
+	r.fillOutcome(&outcome, batchIndex, index)
 	outcome.Salt = types.Salt(salts)
 	hasher.AddOutcome(&outcome)
 	return 1

@@ -24,11 +24,7 @@ func (r *Results) ProveOutcomes(indexes []int) ([]types.Outcome, []types.Hash) {
 		r.visitLeaves(first, end, func(hashed []types.Hash) { leaves = append(leaves, hashed...) })
 		for _, index := range run[:count] {
 			var outcome types.Outcome
-			if batchIndex := r.findBatch(index); batchIndex >= 0 {
-				r.fillOutcome(&outcome, batchIndex, index)
-			} else {
-				outcome = *r.effects[index]
-			}
+			r.fillOutcome(&outcome, r.findBatch(index), index)
 			outcome.Salt = types.Salt(salts[(index-run[0])*saltSize:])
 			outcomes, groups[index/groupLength] = append(outcomes, outcome), leaves[index/groupLength*groupLength-first:]
 		}

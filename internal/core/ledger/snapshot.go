@@ -18,10 +18,11 @@ type Snapshot struct {
 	directory *Directory
 	// records shares the memory of a live ledger, whose commits write balance and isClosed. balances has
 	// their captured values, with isClosed as closedBit.
-	records  []accountRecord
-	balances []types.Amount
-	heights  []heightEntries
-	digests  ReferenceDigests
+	records      []accountRecord
+	balances     []types.Amount
+	heights      []heightEntries
+	digests      ReferenceDigests
+	instructions *InstructionSet
 }
 
 const closedBit = types.MaxAmount + 1
@@ -33,7 +34,9 @@ func (l *Ledger) CaptureSnapshot() *Snapshot {
 	for index := range records {
 		balances[index] = records[index].balance | closedBit*types.Amount(toInteger(records[index].isClosed))
 	}
-	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights, digests: l.digests}
+	return &Snapshot{
+		saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights, digests: l.digests, instructions: l.instructions,
+	}
 }
 
 func (s *Snapshot) getRecord(index int) accountRecord {
@@ -41,7 +44,7 @@ func (s *Snapshot) getRecord(index int) accountRecord {
 	return accountRecord{id: shared.id, firm: shared.firm, assetIndex: shared.assetIndex, balance: balance &^ closedBit, isClosed: balance >= closedBit}
 }
 
-// GetAccounts returns all accounts, open and closed, in leaf order.
+// GetAccounts returns all accounts, open and closed, in leaf order, without their reservations.
 func (s *Snapshot) GetAccounts() []types.Account {
 	return listAccounts(len(s.records), s.getRecord, s.directory.Assets)
 }
@@ -57,6 +60,9 @@ func (s *Snapshot) Write(writer *bufio.Writer) {
 		return binary.BigEndian.AppendUint64(buffer, uint64(block.height))
 	})
 	WriteSection(writer, s.digests.appendTo(header, s.directory))
+	if s.directory.Protocol >= types.Protocol4 {
+		s.instructions.write(writer)
+	}
 	writeRecords(writer, len(s.records), s.getRecord)
 	for _, block := range s.heights {
 		WriteSection(writer, block.entries)
@@ -70,6 +76,11 @@ func ReadSnapshot(reader io.Reader, replayHeight types.Height) (*Ledger, error) 
 	content, err := DecodeSection(reader, readSnapshotHeader)
 	if err != nil {
 		return nil, err
+	}
+	if content.instructions = new(InstructionSet); content.directory.Protocol >= types.Protocol4 {
+		if content.instructions, err = readInstructionSet(reader, len(content.directory.Firms)); err != nil {
+			return nil, err
+		}
 	}
 	if content.records, err = readRecords(reader, len(content.directory.Assets)); err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func TestGrowingTreeEqualsTreeBuiltFromScratch(t *testing.T) {
 			preimage := tree.getLeafPreimage(&records[index], index, assets)
 			leaves[index] = crypto.HashBytes(slices.Concat(preimage[0][:], preimage[1][:]))
 		}
-		update, expected := tree.computeUpdate(changes, len(records), assets), crypto.NewMerkleTree(leaves)
+		update, expected := tree.computeUpdate(changes, len(records), assets, orderedIndex{}), crypto.NewMerkleTree(leaves)
 		tree.table.records = records
 		tree.applyUpdate(update)
 		if update.root != expected.GetRoot() || tree.getRoot() != update.root {

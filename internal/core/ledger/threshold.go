@@ -53,10 +53,35 @@ func (f *Firm) findThreshold(asset types.Asset) *ApprovalThreshold {
 	return nil
 }
 
-// IsAboveThreshold reports whether a further debit of amount needs two of the firm's keys.
-func (f *Firm) IsAboveThreshold(asset types.Asset, amount types.Amount) bool {
-	threshold := f.findThreshold(asset)
-	return threshold != nil && amount > threshold.Amount-min(threshold.dailySum, threshold.Amount)
+// findLimit returns the threshold that applies to a debit of firm for the benefit of creditFirm, or nil. From types.Protocol4 on,
+// a daily one does not apply to a sweep between the firm's own accounts.
+func (d *Directory) findLimit(firm, creditFirm types.FirmID, asset types.Asset) *ApprovalThreshold {
+	threshold := d.Firms[firm].findThreshold(asset)
+	if threshold != nil && threshold.IsDaily && firm == creditFirm && d.Protocol >= types.Protocol4 {
+		return nil
+	}
+	return threshold
+}
+
+// isExceededBy reports whether a further debit of amount needs two keys. t may be nil.
+func (t *ApprovalThreshold) isExceededBy(amount types.Amount) bool {
+	return t != nil && amount > t.Amount-min(t.dailySum, t.Amount)
+}
+
+// dailySums holds the single-key debits that would settle together, by daily threshold. The directory must not change during its use.
+type dailySums map[*ApprovalThreshold]types.Amount
+
+// addLeg counts leg, which one key has signed, and reports whether it is above the threshold.
+func (s *dailySums) addLeg(directory *Directory, leg *Leg) bool {
+	threshold, amount := directory.findLimit(leg.DebitFirm, leg.getPayee(), leg.Asset), leg.Amount
+	if threshold != nil && threshold.IsDaily {
+		if *s == nil {
+			*s = dailySums{}
+		}
+		amount = min((*s)[threshold]+amount, types.MaxAmount) // Every threshold is below MaxAmount.
+		(*s)[threshold] = amount
+	}
+	return threshold.isExceededBy(amount)
 }
 
 func (f *Firm) hasDailyThreshold(asset types.Asset) bool {
@@ -72,7 +97,7 @@ func (d *Directory) needsTwoKeys(group *PendingGroup, debitFirms []types.FirmID,
 			amount = min(amount+earlier.Amount, types.MaxAmount) // Every threshold is below MaxAmount.
 		}
 	}
-	return firm.IsAboveThreshold(asset, amount)
+	return firm.findThreshold(asset).isExceededBy(amount)
 }
 
 // detachThreshold returns an existing threshold in a copy that the execution may modify.
@@ -84,8 +109,8 @@ func (e *Execution) detachThreshold(firmID types.FirmID, asset types.Asset) *App
 }
 
 // addToDailySum records a single-key debit of firm. A negated amount reverses one.
-func (e *Execution) addToDailySum(firm types.FirmID, asset types.Asset, amount types.Amount) {
-	if e.directory.Firms[firm].hasDailyThreshold(asset) {
+func (e *Execution) addToDailySum(firm, creditFirm types.FirmID, asset types.Asset, amount types.Amount) {
+	if threshold := e.directory.findLimit(firm, creditFirm, asset); threshold != nil && threshold.IsDaily {
 		e.detachThreshold(firm, asset).dailySum += amount
 	}
 }

@@ -134,9 +134,3 @@ func (e *Execution) useRow(key, extendedKey *windowKey, batch *types.Batch, row,
 	}
 	return true
 }
-
-// getActionKeys returns the key of the action's reference, and that of its extended spelling or nil.
-func (e *Execution) getActionKeys(batch *types.Batch) (key, extendedKey *windowKey) {
-	firm, query := batch.GetRowFirm(0), batch.GetRowQuery(0)
-	return new(getRowKey(e.view.Protocol, firm, query)), findExtendedKey(e.view.Protocol, firm, query)
-}

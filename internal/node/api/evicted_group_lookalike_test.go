@@ -9,6 +9,21 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// evictEndedPost lets so many later posts of firm 0 expire that the state forgets the one with reference.
+func (n *testNode) evictEndedPost(reference string) {
+	n.t.Helper()
+	post := &action.PostGroup{Deadline: n.dependencies.State.GetView().Context.ParentTime + 1001, Rows: trade.Rows}
+	evicting := make([]*types.Batch, ledger.MaxFirmEndedPosts)
+	for index := range evicting {
+		evicting[index] = n.signAction(0, fmt.Sprint("later-", index), post)
+	}
+	n.commitBatches(evicting...)
+	n.commitBatches()
+	if report, _ := n.dependencies.State.FindInstruction(0, reference); report != nil {
+		n.t.Fatalf("the state still has post %q", reference)
+	}
+}
+
 // The transfer is admitted before the group commits, as on a node whose index is behind.
 func TestLookalikeOfAnEvictedGroupDoesNotPay(t *testing.T) {
 	node := startTestNode(t)
@@ -20,14 +35,7 @@ func TestLookalikeOfAnEvictedGroupDoesNotPay(t *testing.T) {
 	before, _ := state.GetAccount(1)
 	node.commitBatches(node.signAction(0, "TRADE-9", post))
 
-	evicting := make([]*types.Batch, ledger.MaxFirmGroups)
-	for index := range evicting {
-		evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
-	}
-	node.commitBatches(evicting...)
-	if first := state.GetFirms()[0].Groups[0]; first.Reference != "later-0" {
-		t.Fatalf("the state still has group %q", first.Reference)
-	}
+	node.evictEndedPost("TRADE-9")
 	node.commitBatches(transfer)
 	after, _ := state.GetAccount(1)
 	if paid := after.Balance - before.Balance; paid > post.Rows[0].Amount {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -23,26 +24,28 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 	if err := id.UnmarshalText([]byte(request.Msg.Id)); err != nil && request.Msg.Id != "" {
 		return nil, newError(codeInvalidRequest, "group id: %v", err)
 	}
-	directory, view, err := s.readDirectory(ctx)
-	if err != nil {
+	if _, _, err := s.readDirectory(ctx); err != nil {
 		return nil, err
 	}
-	response := &zuvarov1.ListGroupsResponse{Height: uint64(view.GetHeight() - 1)}
-	c, responseSize := getCall(ctx), 0
-	for firmIndex := range directory.Firms {
+	const pageLength = 8
+	query := ledger.InstructionQuery{Limit: pageLength, IncludesEnded: request.Msg.IncludeEnded, IsSelected: func(group *ledger.Instruction) bool {
+		if group.Kind != ledger.PostedGroupInstruction || (request.Msg.Id != "" && group.GetID() != id) {
+			return false
+		}
+		var debitFirms, creditFirms []types.FirmID
+		for _, leg := range group.Legs {
+			debitFirms, creditFirms = append(debitFirms, leg.DebitFirm), append(creditFirms, leg.CreditFirm)
+		}
+		return caller.canReadGroup(group.Firm, debitFirms, creditFirms)
+	}}
+	response, c, responseSize := new(zuvarov1.ListGroupsResponse), getCall(ctx), 0
+	for {
 		if err := c.renewTurn(ctx); err != nil {
 			return nil, err
 		}
-		for _, group := range directory.Firms[firmIndex].Groups {
-			state := group.GetState(view.Context.ParentTime)
-			if (request.Msg.Id != "" && group.ID != id) || (state != ledger.GroupPending && !request.Msg.IncludeEnded) {
-				continue
-			}
-			debitFirms, creditFirms := s.getGroupOwners(group)
-			if !caller.canReadGroup(group.ID.GetPoster(), debitFirms, creditFirms) {
-				continue
-			}
-			message := convertGroup(directory, group, state, debitFirms)
+		reports, cursor, height := s.State.ListInstructions(query)
+		for _, report := range reports {
+			message := convertGroup(s.State.GetFirms(), report)
 			// The response has no pages, so it is charged as it grows. chargeResponse replaces this charge.
 			responseSize += proto.Size(message)
 			if err := c.setResponseBytes(responseByteFactor * responseSize); err != nil {
@@ -50,39 +53,30 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 			}
 			response.Groups = append(response.Groups, message)
 		}
+		if query.Cursor, response.Height = cursor, uint64(height); cursor == 0 {
+			return connect.NewResponse(response), nil
+		}
 	}
-	return connect.NewResponse(response), nil
 }
 
-// getGroupOwners returns the owners of each row's accounts, which exist and never change owner.
-func (s *governanceService) getGroupOwners(group *ledger.PendingGroup) (debitFirms, creditFirms []types.FirmID) {
-	for _, row := range group.Rows {
-		debit, _ := s.State.GetAccount(row.Debit)
-		credit, _ := s.State.GetAccount(row.Credit)
-		debitFirms, creditFirms = append(debitFirms, debit.Firm), append(creditFirms, credit.Firm)
-	}
-	return debitFirms, creditFirms
-}
-
-func convertGroup(directory *ledger.Directory, group *ledger.PendingGroup, state ledger.GroupState, debitFirms []types.FirmID) *zuvarov1.PostedGroup {
+func convertGroup(firms []ledger.Firm, group *ledger.InstructionReport) *zuvarov1.PostedGroup {
 	message := &zuvarov1.PostedGroup{
-		Id: group.ID.String(), Poster: directory.Firms[group.ID.GetPoster()].Name, Reference: group.Reference,
-		State: state.String(), DeadlineMs: uint64(group.Deadline),
+		Id: group.GetID().String(), Poster: firms[group.Firm].Name, Reference: group.Reference,
+		State: cmp.Or(group.EndStatus, types.StatusPending).String(), DeadlineMs: uint64(group.Deadline),
 	}
-	for _, row := range group.Rows {
+	for _, row := range group.Legs {
 		message.Rows = append(message.Rows, &zuvarov1.PostedRow{
 			DebitAccount: uint64(row.Debit), CreditAccount: uint64(row.Credit), Amount: row.Asset.FormatAmount(row.Amount),
 			Asset: row.Asset.GetCode(), Decimals: uint32(row.Asset.GetDecimals()),
 		})
 	}
-	if state == ledger.GroupPending {
-		for _, firm := range directory.GetMissingFirms(group, debitFirms) {
-			message.MissingFirms = append(message.MissingFirms, directory.Firms[firm].Name)
-		}
-	} else if state != ledger.GroupExpired {
-		message.EndPosition = convertPosition(group.End)
-	} else if group.End.Height != 0 {
-		message.ExpiryPosition = convertPosition(group.End)
+	for _, firm := range group.MissingFirms {
+		message.MissingFirms = append(message.MissingFirms, firms[firm].Name)
+	}
+	if end := group.End; end.Height != 0 && group.EndStatus == types.StatusExpired {
+		message.ExpiryPosition = convertPosition(end)
+	} else if end.Height != 0 { // The action that has ended the group precedes its rows.
+		message.EndPosition = convertPosition(types.Position{Height: end.Height, Index: end.Index - 1})
 	}
 	return message
 }

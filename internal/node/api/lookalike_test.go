@@ -2,14 +2,12 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
@@ -100,19 +98,14 @@ func TestRowsOfAnExpiredGroupStayUsed(t *testing.T) {
 	node.commitBatches(node.signAction(0, "TRADE-7", expiring))
 	node.passReferenceWindow()
 	transfer := trade.Rows[0].GetTransfer("trade-7")
-	for _, evictingCount := range []int{0, ledger.MaxFirmGroups} {
-		evicting := make([]*types.Batch, evictingCount)
-		for index := range evicting {
-			evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
+	for _, isEvicted := range []bool{false, true} {
+		if isEvicted {
+			node.evictEndedPost("TRADE-7")
 		}
-		node.commitBatches(evicting...)
 		if position := node.findUse(transfer); position.GetHeight() != 2 {
-			t.Errorf("after %d further posts the use is at %v, expected the post at height 2", evictingCount, position)
+			t.Errorf("with isEvicted=%t the use is at %v, expected the post at height 2", isEvicted, position)
 		}
 		node.expectRefusal(node.SignTransfers(0, node.dependencies.History.GetHeight(), transfer), 0, codeReferenceUsed)
-	}
-	if first := node.dependencies.State.GetFirms()[0].Groups[0]; first.Reference != "later-0" {
-		t.Errorf("the state still has group %q", first.Reference)
 	}
 }
 

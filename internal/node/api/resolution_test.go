@@ -55,11 +55,7 @@ func TestReferenceOfAPostedGroupLeadsToItsRows(t *testing.T) {
 	}
 	expectOutcomes()
 
-	evicting := make([]*types.Batch, ledger.MaxFirmGroups-1)
-	for index := range evicting {
-		evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
-	}
-	node.commitBatches(evicting...)
+	node.evictEndedPost("ends")
 	node.passReferenceWindow()
 	expectOutcomes()
 
@@ -69,7 +65,7 @@ func TestReferenceOfAPostedGroupLeadsToItsRows(t *testing.T) {
 }
 
 func TestReferenceOfAnExpiredGroupLeadsToItsRows(t *testing.T) {
-	node := startTestNode(t)
+	node := startProtocolNode(t, types.Protocol3)
 	node.commitBatches(node.signAction(0, "expires", &action.PostGroup{Deadline: node.Genesis.Time + 2000, Rows: trade.Rows}))
 	node.expectTransfer("expires", "pending", 0)
 	node.commitBatches()
@@ -88,7 +84,7 @@ func TestReferenceOfAnExpiredGroupLeadsToItsRows(t *testing.T) {
 }
 
 func TestLookupOfAGroupWhoseExpiryAStopPreventsIsNotRetried(t *testing.T) {
-	node := startTestNode(t)
+	node := startProtocolNode(t, types.Protocol3)
 	node.dependencies.State.EnforceStops(nil)
 	node.commitBatches(node.signAction(0, "expires", &action.PostGroup{Deadline: node.Genesis.Time + 2000, Rows: trade.Rows}))
 	node.commitBatches(node.signAction(0, "stop", node.NewProposal("stop", nil, &action.ScheduleStop{Height: 3, Upgrade: "successor"})))

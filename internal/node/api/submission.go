@@ -226,8 +226,6 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 		return errQueueFull
 	case errors.Is(err, types.ErrMalformed):
 		return newError(codeLimitExceeded, "a bundle cannot hold the batch with the attestations of its firms: %v", err)
-	case errors.Is(err, chain.ErrUnsupportedRow):
-		return newError(codeMalformedBatch, "%v", err)
 	case errors.Is(err, chain.ErrOtherBranch):
 		return newError(codeOtherBranch, "%v; this node submitted no row. Unless the signer took a wrong hash, the chain has forked", err)
 	case errors.Is(err, chain.ErrUnattested):

@@ -145,15 +145,15 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) mempool.Cut {
 	return cut
 }
 
-// newDeadlineFilter selects each action whose deadline falls between the parent's time and this block's.
+// newDeadlineFilter selects each bundle with a deadline that falls between the parent's time and this block's.
 // Execution knows only the parent's time, which after a stall is long past. A later block takes the
-// action, and refuses it as expired. It also selects the actions up to current.lastDeferredDeadline.
+// bundle, and refuses that action or row as expired. It also selects the deadlines up to current.lastDeferredDeadline.
 func (b *Builder) newDeadlineFilter(current *draft) func(*types.Bundle) bool {
-	directory, _ := b.assembler.config.State.GetDirectory()
+	finder := b.assembler.config.State.GetDeadlineFinder()
 	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
 	return func(bundle *types.Bundle) bool {
-		deadline, isFound := directory.FindDeadline(bundle.Batches[0])
-		return isFound && current.view.Context.ParentTime < deadline && deadline <= max(blockTime, current.view.Context.ParentTime+1, current.lastDeferredDeadline)
+		deadline := finder.FindOpenDeadline(bundle.Batches)
+		return current.view.Context.ParentTime < deadline && deadline <= max(blockTime, current.view.Context.ParentTime+1, current.lastDeferredDeadline)
 	}
 }
 

@@ -146,8 +146,7 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
-		directory, _ := a.config.State.GetDirectory()
-		entry.check.OpenDeadline = directory.FindOpenDeadline(entry.block.Slices, work.view.Context.ParentTime)
+		entry.check.OpenDeadline = entry.run.execution.FindOpenDeadline(entry.block)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
 				a.config.Broadcast.Retain(work.view.GetHeight(), hash, held.data)

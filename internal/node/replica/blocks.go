@@ -32,8 +32,7 @@ func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice
 		}
 		blockTime := max(r.loop.GetWallTime(), r.view.Context.ParentTime+1)
 		// The builder has omitted the actions that expire by the block's due time, but it can finish later than that.
-		directory, _ := r.State.GetDirectory()
-		if deadline := directory.FindOpenDeadline(slices, r.view.Context.ParentTime); deadline != 0 {
+		if deadline := r.State.GetDeadlineFinder().FindSlicesDeadline(slices); deadline > r.view.Context.ParentTime {
 			blockTime = min(blockTime, deadline-1)
 		}
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())

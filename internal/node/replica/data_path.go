@@ -49,9 +49,7 @@ func (l mempoolLedger) CheckBundle(bundle *types.Bundle) error {
 }
 
 func (l mempoolLedger) HasDeadline(bundle *types.Bundle) bool {
-	directory, _ := l.GetDirectory()
-	_, isFound := directory.FindDeadline(bundle.Batches[0])
-	return isFound
+	return l.GetDeadlineFinder().FindOpenDeadline(bundle.Batches) != 0
 }
 
 func (l mempoolLedger) GetFirmCount() int { return len(l.GetFirms()) }

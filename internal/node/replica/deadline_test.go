@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -28,7 +27,7 @@ func (c *testCluster) submitAction(firm types.FirmID, reference string, value ac
 
 func TestFirstBlockAfterAStallSettlesOnlyGroupsBeforeTheirDeadline(t *testing.T) {
 	const stallDuration = time.Minute
-	for lifetime, expected := range map[time.Duration]ledger.GroupState{stallDuration / 2: ledger.GroupExpired, time.Hour: ledger.GroupSettled} {
+	for lifetime, expected := range map[time.Duration]types.Status{stallDuration / 2: types.StatusExpired, time.Hour: types.StatusSettled} {
 		cluster := newTestCluster(t, 4)
 		cluster.settleTransfer(0, time.Minute)
 		state, transfer := cluster.nodes[0].replica.State, chaintest.NewTransfer(1, 0, 1, "")
@@ -43,8 +42,8 @@ func TestFirstBlockAfterAStallSettlesOnlyGroupsBeforeTheirDeadline(t *testing.T)
 		cluster.start(2)
 		cluster.start(3)
 		waitForApproval()
-		if actual := state.GetFirms()[0].Groups[0].GetState(state.GetView().Context.ParentTime); actual != expected {
-			t.Errorf("group with a lifetime of %s is %s, expected %s", lifetime, actual, expected)
+		if report, _ := state.FindInstruction(0, "post"); report.EndStatus != expected {
+			t.Errorf("group with a lifetime of %s is %s, expected %s", lifetime, report.EndStatus, expected)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func TestFastClockInEveryQuorumKeepsOutNoTimelyAction(t *testing.T) {
 	cluster.postGroup(30 * time.Minute)
 	cluster.scheduler.RunFor(15 * time.Second)
 	var violation error
-	if len(cluster.nodes[0].replica.State.GetFirms()[0].Groups) == 0 {
+	if instructions, _ := cluster.nodes[0].replica.State.GetInstructions(); !instructions.HasOpenInstructions() {
 		violation = errors.New("a post with a deadline in 30 minutes has not executed after 15 s")
 	}
 	knownissue.ExpectFailure(t, "wrong-clock-in-every-quorum", violation)

@@ -1,0 +1,56 @@
+package chain
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// GetInstructions returns the immutable instructions after the returned committed height. They lack the groups from before types.Protocol4.
+func (s *State) GetInstructions() (*ledger.InstructionSet, types.Height) {
+	current := s.head.Load()
+	return current.instructions, current.view.GetHeight() - 1
+}
+
+// GetInstructions returns the instructions. They lack the groups from before types.Protocol4.
+func (s *Snapshot) GetInstructions() *ledger.InstructionSet { return s.head.instructions }
+
+// FindInstruction returns the instruction that holds the firm's reference at the returned committed height, or nil. The state has
+// every open instruction, and each firm's last ended posts.
+func (s *State) FindInstruction(firm types.FirmID, reference string) (*ledger.InstructionReport, types.Height) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	view := s.GetView()
+	return s.ledger.FindInstruction(firm, reference, view.Context.ParentTime), view.GetHeight() - 1
+}
+
+// FindInstructionByID is FindInstruction for the id of a post, or of rows that have waited for an approval.
+func (s *State) FindInstructionByID(id action.GroupID) (*ledger.InstructionReport, types.Height) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	view := s.GetView()
+	return s.ledger.FindInstructionByID(id, view.Context.ParentTime), view.GetHeight() - 1
+}
+
+// ListInstructions returns a page at the returned committed height, and the cursor of the next one or 0. Only that ends the list.
+func (s *State) ListInstructions(query ledger.InstructionQuery) (reports []*ledger.InstructionReport, nextCursor uint64, height types.Height) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	view := s.GetView()
+	reports, nextCursor = s.ledger.ListInstructions(query, view.Context.ParentTime)
+	return reports, nextCursor, view.GetHeight() - 1
+}
+
+// GetDeadlineFinder returns the finder for the next block.
+func (s *State) GetDeadlineFinder() ledger.DeadlineFinder { return s.head.Load().getDeadlineFinder() }
+
+func (h *head) getDeadlineFinder() ledger.DeadlineFinder {
+	return ledger.DeadlineFinder{View: h.view, Directory: h.directory, Instructions: h.instructions}
+}
+
+// FindOpenDeadline returns the earliest deadline of anything that block, all of whose slices were added, can settle or enact, or 0.
+func (e *Execution) FindOpenDeadline(block *types.Block) types.Time {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.parent.getDeadlineFinder().FindBlockDeadline(block, e.instructions)
+}

@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// In each phase of the closing step, a firm gets an equal share of blockLegBudget, within these bounds. What another firm
+// does cannot use that share. journal/instructions.md has the time that they allow.
+const (
+	blockLegBudget   = 131_072
+	minFirmLegBudget = 256
+	maxFirmLegBudget = 8192
+)
+
+// closingStep expires and settles open instructions after the block's batches.
+type closingStep struct {
+	*Execution
+	blockTime, horizon types.Time
+	// legBudget is the number of legs from which a phase starts nothing further for a firm.
+	legBudget int
+}
+
+func (e *Execution) closeBlock(blockTime types.Time) {
+	if !e.instructions.HasOpenInstructions() {
+		return
+	}
+	// A new edit leaves the set after the batches as it is, for GetInstructions.
+	e.instructions, e.results.isClosing = e.instructions.beginEdit(), true
+	ownerCount := 0
+	for index := range e.instructions.firms {
+		ownerCount += toInteger(e.instructions.firms[index].openLegCount > 0)
+	}
+	step := closingStep{e, blockTime, GetHorizon(e.view, blockTime), min(max(blockLegBudget/max(ownerCount, 1), minFirmLegBudget), maxFirmLegBudget)}
+	step.expireInstructions()
+	step.releaseInstructions()
+	step.offsetInstructions()
+}
+
+// GetInstructions returns the instructions after the batches so far. The result is valid until the next batch.
+func (e *Execution) GetInstructions() *InstructionSet { return e.instructions }
+
+// loadInstruction returns the open instruction with sequence, and makes room for its accounts.
+func (c *closingStep) loadInstruction(sequence uint64) *Instruction {
+	instruction := c.instructions.table.findInstruction(sequence)
+	c.accounts.reserveAccounts(2 * len(instruction.Legs))
+	return instruction
+}
+
+func (c *closingStep) expireInstructions() {
+	for firm := range getIndexedFirms(&c.instructions.deadlines) {
+		for legCount := 0; legCount < c.legBudget; {
+			entry, isFound := c.instructions.deadlines.findEntry(getFirmKey(firm, 0, 0), math.MaxUint64)
+			if !isFound || entry.key.getFirm() != firm || types.Time(entry.key.getValue()) > c.blockTime {
+				break
+			}
+			instruction := c.loadInstruction(entry.key.getSequence())
+			legCount += len(instruction.Legs)
+			c.endInstruction(instruction, types.StatusExpired)
+		}
+	}
+}
+
+// queueHead is the oldest instruction in the queue of account that has its need.
+type queueHead struct {
+	sequence uint64
+	account  types.AccountID
+}
+
+// headHeap has the oldest on top.
+type headHeap []queueHead
+
+func (h headHeap) Len() int                  { return len(h) }
+func (h headHeap) Less(left, right int) bool { return h[left].sequence < h[right].sequence }
+func (h headHeap) Swap(left, right int)      { h[left], h[right] = h[right], h[left] }
+func (h *headHeap) Push(head any)            { *h = append(*h, head.(queueHead)) }
+
+func (h *headHeap) Pop() any {
+	head := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return head
+}
+
+// release is the state of releaseInstructions.
+type release struct {
+	*closingStep
+	heads headHeap
+	// headSequences has the current head of each account that has one. An element of heads that differs is outdated.
+	headSequences map[types.AccountID]uint64
+	// deferred holds the instructions that cannot settle in this block, and are out of the queues until the phase ends.
+	deferred  []*Instruction
+	legCounts []int
+}
+
+// releaseInstructions repeatedly settles the oldest funded instruction. It finds that without a scan, because every funded one has
+// its need at the account at which it is queued, and only a changed account can have got that.
+func (c *closingStep) releaseInstructions() {
+	set := c.instructions
+	unchecked := set.uncheckedAccounts
+	if set.uncheckedAccounts = nil; set.queues.isEmpty() {
+		return
+	}
+	r := &release{closingStep: c, headSequences: map[types.AccountID]uint64{}, legCounts: make([]int, len(c.directory.Firms))}
+	for index := range c.accounts.slots {
+		if account := &c.accounts.slots[index]; account.mayHaveQueue && account.state == overlayModified {
+			account.mayHaveQueue = set.findQueued(&account.accountRecord, math.MaxUint64) != 0
+			r.updateHead(account.id)
+		}
+	}
+	c.accounts.reserveAccounts(len(unchecked))
+	for _, id := range unchecked {
+		r.updateHead(id)
+	}
+	for len(r.heads) > 0 {
+		if head := heap.Pop(&r.heads).(queueHead); r.headSequences[head.account] == head.sequence {
+			r.tryHead(head)
+		}
+	}
+	for _, instruction := range r.deferred {
+		set.queues.setValue(set.editor, instruction.getQueueKey(), instruction.queue.need)
+		set.uncheckedAccounts = append(set.uncheckedAccounts, instruction.Legs[instruction.queue.leg].Debit)
+	}
+	slices.Sort(set.uncheckedAccounts)
+	set.uncheckedAccounts = slices.Compact(set.uncheckedAccounts)
+}
+
+// updateHead follows each change of the available balance or the queue of the account with id.
+func (r *release) updateHead(id types.AccountID) {
+	account := &r.accounts.resolveAccount(id).accountRecord
+	if !account.mayHaveQueue {
+		return
+	}
+	if sequence := r.instructions.findQueued(account, uint64(r.getAvailable(account))); sequence != r.headSequences[id] {
+		if r.headSequences[id] = sequence; sequence != 0 {
+			heap.Push(&r.heads, queueHead{sequence, id})
+		}
+	}
+}
+
+// tryHead ends the instruction of head, or moves it to an account that lacks its need, or leaves it to a later block.
+func (r *release) tryHead(head queueHead) {
+	set, accountFirm := r.instructions, r.accounts.resolveAccount(head.account).firm
+	if r.legCounts[accountFirm] >= r.legBudget {
+		set.uncheckedAccounts = append(set.uncheckedAccounts, head.account)
+		return
+	}
+	instruction, chargedFirm := r.loadInstruction(head.sequence), accountFirm
+	if instruction.Kind == CycleInstruction {
+		chargedFirm = instruction.Firm
+	}
+	if instruction.GetEffectiveDeadline() <= r.horizon || r.legCounts[chargedFirm] >= r.legBudget {
+		r.legCounts[accountFirm]++
+		r.deferred = append(r.deferred, instruction)
+		set.queues.deleteKey(set.editor, instruction.getQueueKey())
+		r.updateHead(head.account)
+		return
+	}
+	r.legCounts[chargedFirm] += len(instruction.Legs)
+	if shortage := r.findShortage(instruction); shortage.isQueued {
+		set.moveInQueues(instruction, shortage)
+		r.accounts.getAccount(instruction.Legs[shortage.leg].Debit).mayHaveQueue = true
+		r.updateHead(head.account)
+		return
+	}
+	status := r.checkSettlement(instruction, r.blockTime)
+	if status == types.StatusSettled {
+		r.moveAmounts(instruction)
+	}
+	r.endInstruction(instruction, status)
+	for _, debit := range r.buffers.netDebits { // findShortage has listed the accounts.
+		r.updateHead(debit.account)
+	}
+}

@@ -1,0 +1,319 @@
+package ledger
+
+import (
+	"hash/maphash"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// MaxFirmOpenLegs bounds the legs of the open instructions that one firm has submitted.
+	MaxFirmOpenLegs = 131_072
+	// The state keeps a firm's last MaxFirmEndedPosts ended posts, as far as they have at most maxFirmEndedLegs legs.
+	MaxFirmEndedPosts = 512
+	maxFirmEndedLegs  = 16_384
+	// firstSequence leaves the lower numbers to the groups from before types.Protocol4, so that one cursor lists both.
+	firstSequence = 1 << 32
+)
+
+// InstructionSet holds the open instructions and the last ended posts. It is immutable once sealed. An execution edits a copy,
+// which shares all unchanged nodes, so a lost round and a snapshot cost nothing.
+type InstructionSet struct {
+	// editor is nil in a sealed set.
+	editor *editor
+
+	// openedCount, table and the cursors in firms are the replicated state. The rest is derived from them.
+	openedCount uint64
+	table       instructionTable
+	// firms is indexed by types.FirmID.
+	firms []firmInstructions
+
+	// These indexes have the keys of getFirmKey. The value in queues is queuePosition.need, and in deadlines 0 if the instruction is queued.
+	queues, deadlines, parties, endedPosts orderedIndex
+	// lookups has a hash for each reference, for the id, and for what another post is compared with.
+	lookups orderedIndex
+	// reservations has the reserved amount of each account that has one.
+	reservations orderedIndex
+	// uncheckedAccounts includes every account at which a queued instruction has its need. It is never modified in place.
+	uncheckedAccounts []types.AccountID
+}
+
+// firmInstructions describes the instructions that one firm has submitted, and the queues of its accounts.
+type firmInstructions struct {
+	// offsetCursor is the key in InstructionSet.queues from which the next offsetting takes the firm's candidates.
+	offsetCursor                            indexKey
+	openLegCount, endedCount, endedLegCount int
+}
+
+// getFirmKey returns a key that sorts by firm, then by value, then by sequence.
+func getFirmKey(firm types.FirmID, value, sequence uint64) indexKey {
+	const firmBits = 64 - sequenceBits
+	return indexKey{uint64(firm)<<sequenceBits | value>>firmBits, value<<sequenceBits | sequence}
+}
+
+func (k indexKey) getFirm() types.FirmID { return types.FirmID(k.high >> sequenceBits) }
+
+func (k indexKey) getValue() uint64 { return k.high<<(64-sequenceBits) | k.low>>sequenceBits }
+
+func (k indexKey) getSequence() uint64 { return k.low & sequenceMask }
+
+func (i *Instruction) getQueueKey() indexKey {
+	leg := &i.Legs[i.queue.leg]
+	return getFirmKey(leg.DebitFirm, uint64(leg.Debit), i.sequence)
+}
+
+// lookupSeed keeps a firm from choosing colliding hashes. No result depends on it, because each lookup compares the instruction.
+var lookupSeed = maphash.MakeSeed()
+
+func hashReference(firm types.FirmID, reference string) uint64 {
+	return maphash.String(lookupSeed, reference) + mixBits(uint64(firm))
+}
+
+func hashRows(poster types.FirmID, isTrade bool, sortedRows []action.GroupRow) uint64 {
+	hash := uint64(poster)<<1 | uint64(toInteger(isTrade))
+	for _, row := range sortedRows {
+		hash = maphash.Comparable(lookupSeed, [...]uint64{hash, uint64(row.Debit), uint64(row.Credit), uint64(row.Amount)})
+	}
+	return hash
+}
+
+// tradeKey identifies one firm's side of a trade.
+type tradeKey struct {
+	firm, counterparty types.FirmID
+	// foldedID is equal for two trade ids whose trade references are lookalikes.
+	foldedID string
+}
+
+func getTradeKey(firm, counterparty types.FirmID, tradeID string) tradeKey {
+	return tradeKey{firm, counterparty, string(lookalike.AppendFolded(nil, types.GetTradeReference(0, tradeID)))}
+}
+
+// canBeMirrored reports whether the instruction is an open post that another firm may post again instead of approving it.
+func (i *Instruction) canBeMirrored() bool {
+	return i.IsOpen() && i.Kind.IsPost() && i.Kind != CycleInstruction && i.Match == nil
+}
+
+// appendLookupHashes appends the distinct hashes under which InstructionSet.lookups has the instruction.
+func (i *Instruction) appendLookupHashes(hashes []uint64) []uint64 {
+	for held := range i.getReferences() {
+		hashes = append(hashes, hashReference(held.firm, held.reference))
+	}
+	if i.hasID {
+		hashes = append(hashes, maphash.Comparable(lookupSeed, i.GetID()))
+	}
+	if i.isUnmatched() {
+		hashes = append(hashes, maphash.Comparable(lookupSeed, getTradeKey(i.Firm, i.Counterparty, i.TradeID)))
+	}
+	if i.canBeMirrored() {
+		hashes = append(hashes, hashRows(i.Firm, i.Kind == TradeInstruction, i.listSortedRows()))
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}
+
+// beginEdit returns a modifiable copy. A later edit of the copy leaves s unchanged.
+func (s *InstructionSet) beginEdit() *InstructionSet {
+	edited := *s
+	edited.editor, edited.firms = new(editor), slices.Clone(s.firms)
+	return &edited
+}
+
+// seal computes the missing hashes, and ends the edit.
+func (s *InstructionSet) seal() *InstructionSet {
+	if s.editor != nil {
+		s.editor = nil
+		s.table.getRoot()
+	}
+	return s
+}
+
+func (s *InstructionSet) editFirm(firm types.FirmID) *firmInstructions {
+	for int(firm) >= len(s.firms) {
+		s.firms = append(s.firms, firmInstructions{})
+	}
+	return &s.firms[firm]
+}
+
+func (s *InstructionSet) takeSequence() uint64 {
+	s.openedCount++
+	return firstSequence + s.openedCount - 1
+}
+
+// hasRoom reports whether firm may open an instruction with legCount legs.
+func (s *InstructionSet) hasRoom(firm types.FirmID, legCount int) bool {
+	return int(firm) >= len(s.firms) || s.firms[firm].openLegCount+legCount <= MaxFirmOpenLegs
+}
+
+// HasOpenInstructions reports whether a block has a closing step.
+func (s *InstructionSet) HasOpenInstructions() bool { return !s.deadlines.isEmpty() }
+
+func (s *InstructionSet) addInstruction(instruction *Instruction) {
+	s.table.setInstruction(s.editor, instruction.sequence, instruction)
+	s.updateIndexes(instruction, 1)
+}
+
+func (s *InstructionSet) removeInstruction(instruction *Instruction) {
+	s.table.setInstruction(s.editor, instruction.sequence, nil)
+	s.updateIndexes(instruction, -1)
+}
+
+// updateIndexes adds the derived state of instruction if sign is 1, and removes it if sign is -1.
+func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
+	update := func(index *orderedIndex, key indexKey, value uint64) {
+		if sign > 0 {
+			index.setValue(s.editor, key, value)
+		} else {
+			index.deleteKey(s.editor, key)
+		}
+	}
+	sequence, firm := instruction.sequence, s.editFirm(instruction.Firm)
+	for _, hash := range instruction.appendLookupHashes(make([]uint64, 0, 8)) {
+		update(&s.lookups, indexKey{hash, sequence}, 0)
+	}
+	for _, party := range instruction.appendParties(make([]types.FirmID, 0, 8)) {
+		update(&s.parties, getFirmKey(party, 0, sequence), 0)
+	}
+	if !instruction.IsOpen() {
+		update(&s.endedPosts, getFirmKey(instruction.Firm, uint64(instruction.End.Height), sequence), 0)
+		firm.endedCount, firm.endedLegCount = firm.endedCount+sign, firm.endedLegCount+sign*len(instruction.Legs)
+		return
+	}
+	for _, expiryFirm := range instruction.appendExpiryFirms(make([]types.FirmID, 0, 8)) {
+		update(&s.deadlines, getFirmKey(expiryFirm, uint64(instruction.GetEffectiveDeadline()), sequence), uint64(toInteger(!instruction.queue.isQueued)))
+	}
+	if firm.openLegCount += sign * len(instruction.Legs); instruction.queue.isQueued {
+		update(&s.queues, instruction.getQueueKey(), instruction.queue.need)
+	}
+	for index := range instruction.Legs {
+		if leg := &instruction.Legs[index]; leg.IsReserved {
+			key := indexKey{high: uint64(leg.Debit)}
+			if reserved := s.reservations.getValue(key) + uint64(sign)*uint64(leg.Amount); reserved > 0 {
+				s.reservations.setValue(s.editor, key, reserved)
+			} else if sign < 0 {
+				s.reservations.deleteKey(s.editor, key)
+			}
+		}
+	}
+}
+
+// moveInQueues gives the queued instruction another position.
+func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePosition) {
+	moved := instruction.clone()
+	moved.queue = position
+	s.queues.deleteKey(s.editor, instruction.getQueueKey())
+	s.queues.setValue(s.editor, moved.getQueueKey(), position.need)
+	s.table.setInstruction(s.editor, moved.sequence, moved)
+}
+
+// evictEndedPosts removes the posts of firm that ended first, until the limits hold.
+func (s *InstructionSet) evictEndedPosts(firm types.FirmID) {
+	for s.firms[firm].endedCount > MaxFirmEndedPosts || s.firms[firm].endedLegCount > maxFirmEndedLegs {
+		entry, _ := s.endedPosts.findEntry(getFirmKey(firm, 0, 0), 0)
+		s.removeInstruction(s.table.findInstruction(entry.key.getSequence()))
+	}
+}
+
+// getReserved returns the amount that open instructions hold in the account with id.
+func getReserved(reservations orderedIndex, id types.AccountID) types.Amount {
+	return types.Amount(reservations.getValue(indexKey{high: uint64(id)}))
+}
+
+// findQueued returns the sequence number of the oldest instruction in the queue of account whose need is at most maxNeed, or 0.
+func (s *InstructionSet) findQueued(account *accountRecord, maxNeed uint64) uint64 {
+	entry, isFound := s.queues.findEntry(getFirmKey(account.firm, uint64(account.id), 0), maxNeed)
+	if !isFound || entry.key.getFirm() != account.firm || entry.key.getValue() != uint64(account.id) {
+		return 0
+	}
+	return entry.key.getSequence()
+}
+
+// listQueueAccounts returns the accounts at which an instruction is queued.
+func (s *InstructionSet) listQueueAccounts() (ids []types.AccountID) {
+	for entry, isFound := s.queues.findEntry(indexKey{}, math.MaxUint64); isFound && entry.key.getSequence() < sequenceMask; {
+		ids = append(ids, types.AccountID(entry.key.getValue()))
+		entry, isFound = s.queues.findEntry(indexKey{entry.key.high, entry.key.low | sequenceMask}, math.MaxUint64)
+	}
+	return ids
+}
+
+// getIndexedFirms iterates in order over the firms that have an entry in the index. That may change between the steps.
+func getIndexedFirms(index *orderedIndex) iter.Seq[types.FirmID] {
+	return func(yield func(types.FirmID) bool) {
+		entry, isFound := index.findEntry(indexKey{}, math.MaxUint64)
+		for isFound && yield(entry.key.getFirm()) {
+			entry, isFound = index.findEntry(getFirmKey(entry.key.getFirm()+1, 0, 0), math.MaxUint64) // No firm has the highest id.
+		}
+	}
+}
+
+// getFirmEntries iterates over the entries of index that belong to the firm of first, from that key on.
+func getFirmEntries(index orderedIndex, first indexKey) iter.Seq[indexEntry] {
+	return func(yield func(indexEntry) bool) {
+		for entry := range index.getEntriesFrom(first) {
+			if entry.key.getFirm() != first.getFirm() || !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// findByHash returns the oldest instruction with hash among its lookup hashes for which isMatch holds, or nil.
+func (s *InstructionSet) findByHash(hash uint64, isMatch func(*Instruction) bool) *Instruction {
+	for entry := range s.lookups.getEntriesFrom(indexKey{high: hash}) {
+		if entry.key.high != hash {
+			break
+		}
+		if instruction := s.table.findInstruction(entry.key.low); isMatch(instruction) {
+			return instruction
+		}
+	}
+	return nil
+}
+
+func (s *InstructionSet) findByReference(firm types.FirmID, reference string) *Instruction {
+	return s.findByHash(hashReference(firm, reference), func(instruction *Instruction) bool {
+		_, isHeld := instruction.findReference(firm, reference)
+		return isHeld
+	})
+}
+
+func (s *InstructionSet) findByID(id action.GroupID) *Instruction {
+	return s.findByHash(maphash.Comparable(lookupSeed, id), func(instruction *Instruction) bool { return instruction.hasID && instruction.GetID() == id })
+}
+
+// findUnmatchedSide returns the side that firm has open against counterparty with tradeID or a lookalike, or nil.
+func (s *InstructionSet) findUnmatchedSide(firm, counterparty types.FirmID, tradeID string) *Instruction {
+	key := getTradeKey(firm, counterparty, tradeID)
+	return s.findByHash(maphash.Comparable(lookupSeed, key), func(side *Instruction) bool {
+		return side.isUnmatched() && getTradeKey(side.Firm, side.Counterparty, side.TradeID) == key
+	})
+}
+
+// findPostWithRows returns the oldest unmatched trade side or other open post of poster that has sortedRows, or nil.
+func (s *InstructionSet) findPostWithRows(poster types.FirmID, isTrade bool, sortedRows []action.GroupRow) *Instruction {
+	return s.findByHash(hashRows(poster, isTrade, sortedRows), func(post *Instruction) bool {
+		return post.canBeMirrored() && post.Firm == poster && (post.Kind == TradeInstruction) == isTrade && slices.Equal(post.listSortedRows(), sortedRows)
+	})
+}
+
+// IsOpen reports whether an open instruction holds the firm's reference.
+func (s *InstructionSet) IsOpen(firm types.FirmID, reference string) bool {
+	instruction := s.findByReference(firm, reference)
+	return instruction != nil && instruction.IsOpen()
+}
+
+// GetOpenInstructions iterates over the open instructions, oldest first.
+func (s *InstructionSet) GetOpenInstructions() iter.Seq[*Instruction] {
+	return func(yield func(*Instruction) bool) {
+		for instruction := range s.table.getInstructionsFrom(0) {
+			if instruction.IsOpen() && !yield(instruction) {
+				return
+			}
+		}
+	}
+}
