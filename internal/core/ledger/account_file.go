@@ -20,6 +20,8 @@ const (
 	accountsFileVersion = 1
 	// thresholdsFileVersion marks a file whose header ends with the approval thresholds of each firm.
 	thresholdsFileVersion = 2
+	// payeesFileVersion marks one in which each firm's BIC and default accounts follow its thresholds.
+	payeesFileVersion = 3
 	// accountRecordSize is the stored size of id, balance, firm, asset index and closed flag.
 	accountRecordSize = 8 + 8 + 2 + 2 + 1
 	// MaxAssets bounds the assets of a ledger.
@@ -31,8 +33,8 @@ type accountsFile struct {
 	saltSeed crypto.Seed
 	assets   []Asset
 	records  []accountRecord
-	// thresholds is indexed by types.FirmID.
-	thresholds [][]ApprovalThreshold
+	// firms is indexed by types.FirmID, and has only the thresholds and the payee fields.
+	firms []Firm
 }
 
 // WriteAccountsFile writes the opening accounts, in any order, and returns the file's SHA-256 for
@@ -41,7 +43,7 @@ func WriteAccountsFile(writer io.Writer, accounts []types.Account, saltSeed cryp
 	return WriteSuccessorAccountsFile(writer, accounts, saltSeed, nil)
 }
 
-// WriteSuccessorAccountsFile is WriteAccountsFile for a chain that starts with the approval thresholds of firms.
+// WriteSuccessorAccountsFile is WriteAccountsFile for a chain that starts with the approval thresholds, BICs and default accounts of firms.
 func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, saltSeed crypto.Seed, firms []Firm) (types.Hash, error) {
 	var assets []types.Asset
 	records, assetIndexes := make([]accountRecord, len(accounts)), map[types.Asset]uint16{}
@@ -66,10 +68,13 @@ func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, salt
 	for _, asset := range assets {
 		header = asset.AppendTo(header)
 	}
-	if slices.ContainsFunc(firms, func(firm Firm) bool { return len(firm.Thresholds) > 0 }) {
-		header[0] = thresholdsFileVersion
+	if version := selectFileVersion(firms); version > accountsFileVersion {
+		header[0] = version
 		header = codec.AppendList(header, firms, func(firm *Firm, buffer []byte) []byte {
-			return codec.AppendList(buffer, firm.Thresholds, (*ApprovalThreshold).appendTo)
+			if buffer = codec.AppendList(buffer, firm.Thresholds, (*ApprovalThreshold).appendTo); version == payeesFileVersion {
+				return firm.appendPayeeFields(buffer)
+			}
+			return buffer
 		})
 	}
 	hasher := sha256.New()
@@ -80,6 +85,19 @@ func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, salt
 		return types.Hash{}, fmt.Errorf("write accounts file: %w", err)
 	}
 	return types.Hash(hasher.Sum(nil)), nil
+}
+
+// selectFileVersion returns the lowest version that holds the fields of firms.
+func selectFileVersion(firms []Firm) (version byte) {
+	version = accountsFileVersion
+	for index := range firms {
+		if firms[index].hasPayeeFields() {
+			return payeesFileVersion
+		} else if len(firms[index].Thresholds) > 0 {
+			version = thresholdsFileVersion
+		}
+	}
+	return version
 }
 
 // ReadAccountsFile returns what WriteAccountsFile wrote, in ascending order of id.
@@ -107,14 +125,17 @@ func readAccountsFile(reader io.Reader) (*accountsFile, types.Hash, error) {
 	file, err := DecodeSection(reader, func(header *codec.Reader) *accountsFile {
 		file := new(accountsFile)
 		version := header.ReadUint8()
-		if version != accountsFileVersion && version != thresholdsFileVersion {
-			header.Fail("accounts file has version %d, expected %d or %d", version, accountsFileVersion, thresholdsFileVersion)
+		if version < accountsFileVersion || version > payeesFileVersion {
+			header.Fail("accounts file has version %d, expected %d to %d", version, accountsFileVersion, payeesFileVersion)
 		}
 		header.ReadInto(file.saltSeed[:])
 		file.assets = codec.ReadList(header, MaxAssets, func(header *codec.Reader) Asset { return Asset{Asset: types.ReadAsset(header)} })
-		if version == thresholdsFileVersion {
-			file.thresholds = codec.ReadList(header, maxFirms, func(header *codec.Reader) []ApprovalThreshold {
-				return codec.ReadList(header, MaxAssets, readApprovalThreshold)
+		if version >= thresholdsFileVersion {
+			file.firms = codec.ReadList(header, maxFirms, func(header *codec.Reader) (firm Firm) {
+				if firm.Thresholds = codec.ReadList(header, MaxAssets, readApprovalThreshold); version == payeesFileVersion {
+					firm.readPayeeFields(header)
+				}
+				return firm
 			})
 		}
 		return file
@@ -179,13 +200,17 @@ func readRecords(reader io.Reader, assetCount int) ([]accountRecord, error) {
 }
 
 // bindToGenesis translates the file's asset indexes to those of directory, adds the balances to
-// the supplies, and sets the thresholds.
+// the supplies, and sets the firms' fields.
 func (f *accountsFile) bindToGenesis(directory *Directory) error {
-	if len(f.thresholds) > len(directory.Firms) {
-		return fmt.Errorf("the accounts file has thresholds of %d firms, and the genesis has %d firms", len(f.thresholds), len(directory.Firms))
+	if len(f.firms) > len(directory.Firms) {
+		return fmt.Errorf("the accounts file has thresholds of %d firms, and the genesis has %d firms", len(f.firms), len(directory.Firms))
 	}
-	for firm, thresholds := range f.thresholds {
-		directory.Firms[firm].Thresholds = thresholds
+	if selectFileVersion(f.firms) == payeesFileVersion && directory.Protocol < types.Protocol4 {
+		return errors.New("the accounts file has BICs or default accounts, which need a genesis of version 4")
+	}
+	for index := range f.firms {
+		firm, inherited := &directory.Firms[index], &f.firms[index]
+		firm.Thresholds, firm.BIC, firm.DefaultAccounts = inherited.Thresholds, inherited.BIC, inherited.DefaultAccounts
 	}
 	assetIndexes := make([]uint16, len(f.assets))
 	for fileIndex, asset := range f.assets {

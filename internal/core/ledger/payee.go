@@ -42,22 +42,30 @@ func (f *Firm) removeDefaultAccount(id types.AccountID) {
 	f.DefaultAccounts = slices.DeleteFunc(slices.Clone(f.DefaultAccounts), func(account action.NewAccount) bool { return account.ID == id })
 }
 
+func (f *Firm) hasPayeeFields() bool { return f.BIC != "" || len(f.DefaultAccounts) > 0 }
+
+func (f *Firm) appendPayeeFields(buffer []byte) []byte {
+	return codec.AppendList(codec.AppendBytes(buffer, f.BIC), f.DefaultAccounts, func(account *action.NewAccount, buffer []byte) []byte {
+		return account.Asset.AppendTo(binary.BigEndian.AppendUint64(buffer, uint64(account.ID)))
+	})
+}
+
+func (f *Firm) readPayeeFields(reader *codec.Reader) {
+	f.BIC = reader.ReadString(types.MaxNameLength)
+	f.DefaultAccounts = codec.ReadList(reader, MaxAssets, func(reader *codec.Reader) action.NewAccount {
+		return action.NewAccount{ID: types.AccountID(reader.ReadUint64()), Asset: types.ReadAsset(reader)}
+	})
+}
+
 func (d *Directory) appendPayees(buffer []byte) []byte {
 	for index := range d.Firms {
-		firm := &d.Firms[index]
-		buffer = codec.AppendList(codec.AppendBytes(buffer, firm.BIC), firm.DefaultAccounts, func(account *action.NewAccount, buffer []byte) []byte {
-			return account.Asset.AppendTo(binary.BigEndian.AppendUint64(buffer, uint64(account.ID)))
-		})
+		buffer = d.Firms[index].appendPayeeFields(buffer)
 	}
 	return buffer
 }
 
 func (d *Directory) readPayees(reader *codec.Reader) {
 	for index := range d.Firms {
-		firm := &d.Firms[index]
-		firm.BIC = reader.ReadString(types.MaxNameLength)
-		firm.DefaultAccounts = codec.ReadList(reader, MaxAssets, func(reader *codec.Reader) action.NewAccount {
-			return action.NewAccount{ID: types.AccountID(reader.ReadUint64()), Asset: types.ReadAsset(reader)}
-		})
+		d.Firms[index].readPayeeFields(reader)
 	}
 }

@@ -139,6 +139,11 @@ func (e *successorExport) writeFiles(command *cobra.Command, node *founding.Stop
 	if err := replaceFile(filepath.Join(e.outputDirectory, accountsFileName), accountsFile.Bytes()); err != nil {
 		return err
 	}
+	if list := founding.EncodeOpenInstructions(snapshot); len(list) > 0 {
+		if err := replaceFile(filepath.Join(e.outputDirectory, founding.OpenInstructionsFileName), list); err != nil {
+			return err
+		}
+	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "Height:  %d\nCharter: %s\n", snapshot.GetHeight(), charter.GetHash())
 	for _, note := range notes {

@@ -65,7 +65,10 @@ type referenceCollector struct {
 	// isSkipped selects the references that are not collected.
 	isSkipped func(firm types.FirmID, reference string) bool
 	// groupStates holds the state of each group that has neither settled nor been withdrawn.
-	groupStates map[firmReference]ledger.GroupState
+	groupStates  map[firmReference]ledger.GroupState
+	instructions *ledger.InstructionSet
+	// waitingRows holds each waiting row until its resolution is found.
+	waitingRows map[firmReference]struct{}
 	// expiredRows holds the rows of each posted group that is no longer pending, until its resolution is found.
 	expiredRows       map[firmReference][]expiredRow
 	unspilledUseCount int
@@ -79,7 +82,7 @@ type expiredRow struct {
 func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 	firms := snapshot.GetDirectory().Firms
 	c := &referenceCollector{builders: make([]*referencefile.Builder, len(firms)), groupStates: map[firmReference]ledger.GroupState{}}
-	c.expiredRows = map[firmReference][]expiredRow{}
+	c.instructions, c.waitingRows, c.expiredRows = snapshot.GetInstructions(), map[firmReference]struct{}{}, map[firmReference][]expiredRow{}
 	c.isSkipped = func(types.FirmID, string) bool { return false }
 	for _, firm := range firms {
 		c.builders[firm.ID] = new(referencefile.Builder)
@@ -169,31 +172,56 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 		return referencefile.Use{Position: types.Position{Height: committed.GetHeight(), Index: uint32(index)}, Status: status}
 	}
 	for index, outcome := range results.GetOutcomes() {
-		reference, status := outcome.GetReference(), outcome.GetReportedStatus()
-		if !outcome.Status.UsesReference() || reference == "" || c.isSkipped(outcome.Firm, reference) {
-			continue
+		if status, isExported := c.getExportedStatus(outcome); isExported {
+			c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), newUse(index, status))
 		}
-		if state, isUnsettled := c.groupStates[firmReference{outcome.Firm, reference}]; isUnsettled && outcome.Kind == types.ActionOutcome && status.IsAccepted() {
-			if state == ledger.GroupPending {
-				continue // The successor drops the group, so its poster needs the reference to post it again.
-			}
-			status = types.StatusExpired
-		}
-		c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), newUse(index, status))
 	}
 	for index, row := range results.GetPendingRows() {
-		group := firmReference{row.Firm, row.GetReference()}
-		if state, isUnsettled := c.groupStates[group]; (!isUnsettled || state == ledger.GroupExpired) && !c.isSkipped(group.firm, group.reference) {
-			c.expiredRows[group] = append(c.expiredRows[group], expiredRow{row.GetReferenceQuery(), newUse(index, types.StatusExpired)})
+		if post := (firmReference{row.Firm, row.GetReference()}); !c.isOpen(post) && !c.isSkipped(post.firm, post.reference) {
+			c.expiredRows[post] = append(c.expiredRows[post], expiredRow{row.GetReferenceQuery(), newUse(index, types.StatusExpired)})
 		}
 	}
 	for index, outcome := range results.GetResolutions() {
-		delete(c.expiredRows, firmReference{outcome.Firm, outcome.GetReference()})
-		if !c.isSkipped(outcome.Firm, outcome.GetReference()) {
-			c.builders[outcome.Firm].AddResolution(outcome.GetReference(), newUse(index, outcome.Status))
-		}
+		c.addEnd(outcome, newUse(index, outcome.Status))
 	}
 	return nil
+}
+
+// isOpen reports whether an open instruction holds the reference. The successor drops it, so its firm needs the reference again.
+func (c *referenceCollector) isOpen(key firmReference) bool {
+	state, isUnsettled := c.groupStates[key]
+	return (isUnsettled && state == ledger.GroupPending) || c.instructions.IsOpen(key.firm, key.reference)
+}
+
+// getExportedStatus returns the status of the use that outcome makes, if the export has one.
+func (c *referenceCollector) getExportedStatus(outcome *types.Outcome) (status types.Status, isExported bool) {
+	key := firmReference{outcome.Firm, outcome.GetReference()}
+	if !outcome.Status.UsesReference() || key.reference == "" || c.isSkipped(key.firm, key.reference) {
+		return 0, false
+	}
+	if outcome.Status == types.StatusWaiting { // Its end repeats the row.
+		c.waitingRows[key] = struct{}{}
+		return 0, false
+	}
+	if state, isUnsettled := c.groupStates[key]; isUnsettled && outcome.Kind == types.ActionOutcome && outcome.Status.IsAccepted() {
+		return types.StatusExpired, state != ledger.GroupPending
+	}
+	return outcome.GetReportedStatus(), !outcome.Status.IsInterim() || !c.isOpen(key)
+}
+
+// addEnd gives the reference of a post the use of its resolution.
+func (c *referenceCollector) addEnd(resolution *types.Outcome, use referencefile.Use) {
+	key := firmReference{resolution.Firm, resolution.GetReference()}
+	if resolution.Kind == types.ReferenceOutcome { // The legs of a trade's second side have no outcomes under its reference.
+		for _, row := range c.expiredRows[key] {
+			c.builders[key.firm].Add(row.query, use)
+		}
+	}
+	_, isRow := c.waitingRows[key]
+	delete(c.expiredRows, key)
+	if delete(c.waitingRows, key); !isRow && !c.isSkipped(key.firm, key.reference) {
+		c.builders[key.firm].AddResolution(key.reference, use)
+	}
 }
 
 // addExpiredRows must follow the last block. These rows have no outcomes, but a lookalike of one has been refused for good.

@@ -40,6 +40,7 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 		firm, firmNotes := inheritFirm(&directory.Firms[index], options, view.Context.ParentTime)
 		predecessor.Firms, notes = append(predecessor.Firms, firm), append(notes, firmNotes...)
 	}
+	notes = append(notes, describeOpenInstructions(snapshot)...)
 	for _, name := range slices.Sorted(maps.Keys(options.Forfeitures)) {
 		firm, isKnown := directory.FindFirm(name)
 		index := slices.IndexFunc(accounts, func(account types.Account) bool { return account.ID == options.Forfeitures[name] })
@@ -80,6 +81,11 @@ func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (i
 	}
 	if state.IsBondFrozen {
 		notes = append(notes, fmt.Sprintf("the bond of firm %s is frozen until a proposal releases or forfeits it", firm.Name))
+	}
+	for _, mandate := range firm.Mandates {
+		if mandate.IsValidAt(now) {
+			notes = append(notes, fmt.Sprintf("firm %s must grant firm number %d its mandate for account %d again", firm.Name, mandate.House, mandate.Account))
+		}
 	}
 	for _, group := range firm.Groups {
 		if group.GetState(now) == ledger.GroupPending {
