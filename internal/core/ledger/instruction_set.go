@@ -14,7 +14,7 @@ import (
 const (
 	// MaxFirmOpenLegs bounds the legs of the open instructions that one firm has submitted.
 	MaxFirmOpenLegs = 131_072
-	// The state keeps a firm's last MaxFirmEndedPosts ended posts, as far as they have at most maxFirmEndedLegs legs.
+	// MaxFirmEndedPosts and maxFirmEndedLegs bound the last ended posts of one firm that the state keeps.
 	MaxFirmEndedPosts = 512
 	maxFirmEndedLegs  = 16_384
 	// firstSequence leaves the lower numbers to the groups from before types.Protocol4, so that one cursor lists both.
