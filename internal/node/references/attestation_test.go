@@ -117,6 +117,27 @@ func TestServerAttestsNoLookalikeOfARowOfAPendingGroup(t *testing.T) {
 	}
 }
 
+func TestServerAttestsNoSecondSideWithAUsedTradeID(t *testing.T) {
+	service, _ := startServer(t)
+	fixture, local := chaintest.NewFixture(chaintest.Options{}), service.config.Local
+	signSide := func(reference string, counterparty types.FirmID, tradeID string, amount types.Amount) *types.Batch {
+		rows := []action.GroupRow{{Debit: 0, Credit: types.AccountID(counterparty), Amount: amount, Asset: chaintest.USD}}
+		side := &action.PostInstruction{Rows: rows, Deadline: types.MaxExactInteger, TradeID: tradeID, Counterparty: counterparty}
+		return fixture.SignAction(chaintest.GetSigners(0)[0], local.State.GetView().GetHeight()-1, reference, side)
+	}
+	local.Index.HandleCommit(chaintest.CommitBatches(local.State, signSide("side-1", 1, "000123", 5), signSide("side-2", 1, "Łódź-1", 6)))
+	service.config.WaitForHeight = local.Index.WaitUntilCovered
+	for batch, isUsed := range map[*types.Batch]bool{
+		signSide("new", 1, "000123", 5): true, signSide("new", 1, "123", 7): true, signSide("new", 1, "'123.0", 7): true, signSide("new", 1, "LODZ-1", 7): true,
+		signSide("new", 2, "000123", 5): false, signSide("new", 1, "1230", 5): false,
+	} {
+		verdict := chaintest.Must(service.FetchAttestations(t.Context(), 0, []*types.Batch{batch}))
+		if (len(verdict.RefusedIndexes) == 1) != isUsed || local.State.IsRowInWindow(batch, 0) != isUsed {
+			t.Errorf("the verdict on %q is %v, expected that it and the window find a use: %t", chaintest.Must(action.Decode(batch.Action)), verdict, isUsed)
+		}
+	}
+}
+
 func TestServerAttestsNothingWithoutTheReferenceFile(t *testing.T) {
 	service, responses := startServer(t)
 	batch := chaintest.NewFixture(chaintest.Options{}).SignTransfers(1, 1, chaintest.NewTransfer(1, 0, 1, "new"))
