@@ -56,7 +56,7 @@ func listInstructionBatches(generator *historygen.Generator) (batches []*types.B
 }
 
 func TestExportHasTheEndOfEachInstructionAndOmitsTheOpenOnes(t *testing.T) {
-	node := openGeneratedNode(t, 0, listInstructionBatches)
+	node := openGeneratedNode(t, 5, listInstructionBatches) // The archiver verifies the blocks by execution, and prunes them.
 	file := exportReferences(t, node)
 	for reference, expected := range map[string]types.Status{
 		"open-row": 0, "expired-row": types.StatusExpired, "settled-row": types.StatusSettled, "cycle": types.StatusSettled,
