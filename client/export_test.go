@@ -46,3 +46,6 @@ func (c *Client) EndLinger() { c.dispatcher.endLinger() }
 func (c *Client) ExpectMisses(name string) {
 	c.firms[name].ownChecks.missTime.advanceTo(time.Now().Add(time.Hour))
 }
+
+// AddEntry is addEntry.
+func (l *StatementLine) AddEntry() { l.addEntry() }

@@ -30,12 +30,14 @@ type fakeChain struct {
 	positions map[types.Hash]types.Position
 	// uses holds every outcome that used a reference; a second one is a double payment.
 	uses map[referenceKey][]types.Position
-	// resolutions holds the rows of each posted group that has ended.
+	// resolutions holds the end of each instruction that has one.
 	resolutions map[referenceKey][]types.Position
 	// watchedReferences has the first reference of each batch that a node was asked to watch.
 	watchedReferences sync.Map
 	// isStalled stops blocks, and isCensoring empties them.
 	isStalled, isCensoring bool
+	// isQueueFull is the answer to each row that would wait.
+	isQueueFull bool
 	// hasTooManyLookalikes, if set, makes each row of a block a duplicate without a first use if it returns true.
 	hasTooManyLookalikes func(types.Height) bool
 }
@@ -165,8 +167,12 @@ func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
 			leaf.Status = types.StatusDuplicateReference
 		case isGroupRefused:
 			leaf.Status = types.StatusGroupRefused
+		case f.isQueueFull && leaf.Transfer.Options.GetFields().CanWait:
+			leaf.Status = types.StatusQueueFull
 		default:
-			if leaf.Status = types.StatusSettled; leaf.Transfer.Amount > 1000 {
+			if leaf.Status = types.StatusSettled; leaf.Transfer.Amount > 1000 && leaf.Transfer.Options.GetFields().CanWait {
+				leaf.Status = types.StatusWaiting
+			} else if leaf.Transfer.Amount > 1000 {
 				leaf.Status = types.StatusInsufficientFunds
 			} else if action.ListPostedTransfers(&batch.BatchBody) != nil {
 				leaf.Status = types.StatusPending

@@ -65,6 +65,8 @@ type nodeFaults struct {
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
 	// With forwardsRefused, the batch commits first.
 	forgedStatus types.Status
+	// hidesEnds calls every instruction open, and failsFeed has pruned every block of the feed.
+	hidesEnds, failsFeed bool
 	// onFindEnds, if set, precedes each FindEnds.
 	onFindEnds func(context.Context)
 	// onEpochPage, if set, precedes each page of epoch proofs.
@@ -99,11 +101,12 @@ type fakeNode struct {
 	zuvarov1connect.UnimplementedChainServiceHandler
 	zuvarov1connect.UnimplementedEvidenceServiceHandler
 	zuvarov1connect.UnimplementedGovernanceServiceHandler
+	zuvarov1connect.UnimplementedQueryServiceHandler
 	*fakeChain
 	server                                  *httptest.Server
 	faults                                  atomic.Pointer[nodeFaults]
 	checkCount, submissionCount, proofCount atomic.Int64
-	epochPageCount                          atomic.Int64
+	epochPageCount, endReferenceCount       atomic.Int64
 	isKilled                                atomic.Bool
 	checkedBatchCount, uncheckedBatchCount  atomic.Int64
 	// withheldBatches were refused because of inventsUses. They require the chain's mutex.
@@ -120,6 +123,7 @@ func newUnstartedNode(t testing.TB, chain *fakeChain) *fakeNode {
 	n, mux := &fakeNode{fakeChain: chain}, http.NewServeMux()
 	n.faults.Store(new(nodeFaults))
 	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(n))
+	mux.Handle(zuvarov1connect.NewQueryServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewChainServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewEvidenceServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewGovernanceServiceHandler(n))
@@ -408,7 +412,7 @@ func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuv
 	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
 	var uses []types.Position
 	key := referenceKey{firm, request.Msg.GetReference()}
-	if n.update(func() { uses = slices.Concat(n.resolutions[key], n.uses[key]) }); len(uses) == 0 {
+	if n.update(func() { uses = slices.Concat(n.getResolutions(key), n.uses[key]) }); len(uses) == 0 {
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND)
 	}
 	receipts, err := n.GetReceipts(ctx, connect.NewRequest(&zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{newPosition(uses[0])}}))
@@ -416,23 +420,6 @@ func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuv
 		return nil, err
 	}
 	return connect.NewResponse(&zuvarov1.GetTransferResponse{Block: receipts.Msg.GetBlocks()[0], Proof: receipts.Msg.GetProofs()[0]}), nil
-}
-
-func (n *fakeNode) FindEnds(ctx context.Context, request *connect.Request[zuvarov1.FindEndsRequest]) (*connect.Response[zuvarov1.FindEndsResponse], error) {
-	if onFindEnds := n.faults.Load().onFindEnds; onFindEnds != nil {
-		onFindEnds(ctx)
-	}
-	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
-	response := new(zuvarov1.FindEndsResponse)
-	n.update(func() {
-		response.Height = uint64(n.chain.GetHeight())
-		for index, reference := range request.Msg.GetReferences() {
-			for _, position := range n.resolutions[referenceKey{firm, reference}] {
-				response.Ends = append(response.Ends, &zuvarov1.End{ReferenceIndex: uint32(index), Position: newPosition(position)})
-			}
-		}
-	})
-	return connect.NewResponse(response), nil
 }
 
 func (n *fakeNode) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
