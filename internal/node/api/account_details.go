@@ -35,7 +35,7 @@ func (s *service) ListAccounts(ctx context.Context, request *connect.Request[zuv
 	if err != nil {
 		return nil, err
 	}
-	_, firm, err := s.requireFirmCaller(ctx, request.Header(), request.Msg.Firm)
+	firm, err := s.requireFirmCaller(ctx, request.Header(), request.Msg.Firm)
 	if err != nil {
 		return nil, err
 	}

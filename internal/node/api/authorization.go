@@ -111,16 +111,20 @@ func (s *service) requireCaller(ctx context.Context, header http.Header) (*calle
 }
 
 // requireFirmCaller is requireCaller for a call that needs any key of the firm with firmName, or of an auditor.
-func (s *service) requireFirmCaller(ctx context.Context, header http.Header, firmName string) (*caller, types.FirmID, error) {
+func (s *service) requireFirmCaller(ctx context.Context, header http.Header, firmName string) (types.FirmID, error) {
 	caller, err := s.requireCaller(ctx, header)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
+	return s.findReadableFirm(caller, firmName)
+}
+
+func (s *service) findReadableFirm(caller *caller, firmName string) (types.FirmID, error) {
 	firm, err := s.findFirm(firmName)
 	if err == nil && !caller.canReadReferences(firm) {
 		err = newError(codePermissionDenied, "the credential is not one of firm %q or of an auditor", firmName)
 	}
-	return caller, firm, err
+	return firm, err
 }
 
 // identifyCaller returns the rights that the tokens in header give under the current state.

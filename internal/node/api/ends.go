@@ -18,7 +18,7 @@ func (s *service) FindEnds(ctx context.Context, request *connect.Request[zuvarov
 	if err := checkCount("references", len(references), zuvarov1.MaxReferences); err != nil {
 		return nil, err
 	}
-	_, firm, err := s.requireFirmCaller(ctx, request.Header(), request.Msg.Firm)
+	firm, err := s.requireFirmCaller(ctx, request.Header(), request.Msg.Firm)
 	if err != nil {
 		return nil, err
 	}
@@ -76,13 +76,15 @@ func (s *service) findEnds(ctx context.Context, firm types.FirmID, references []
 
 // findEndInState knows the open instructions, whose end is zero, and the latest posts that have ended.
 func (s *service) findEndInState(firm types.FirmID, reference string) (end types.Position, isKnown bool) {
-	directory, _ := s.State.GetDirectory()
-	for _, group := range directory.Firms[firm].Groups {
-		if group.Reference == reference && group.End.Height == 0 {
-			return types.Position{}, true
-		}
+	if instructions, _ := s.State.GetInstructions(); instructions.IsOpen(firm, reference) {
+		return types.Position{}, true
 	}
-	return types.Position{}, false
+	// Only the index tells whether an outcome follows the end of a group from before protocol 4, which has no Position.
+	report, _ := s.State.FindInstruction(firm, reference)
+	if report == nil || (report.Position.Height == 0 && !report.IsOpen()) {
+		return types.Position{}, false
+	}
+	return report.FindEnd(firm, reference), true
 }
 
 // waitForGroupExpiry returns height, or the next one if that records the expiry of a group of references from before protocol 4.

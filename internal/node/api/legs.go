@@ -89,7 +89,7 @@ func (s *service) readLegs(ctx context.Context, caller *caller, outcome *provenO
 
 // selectPartyOutcome returns what a lookup of the reference of outcome gives a caller that has not signed it, or nil. legs are those that it may read.
 func (s *service) selectPartyOutcome(caller *caller, block *history.Block, outcome *provenOutcome, legs []uint32) *provenOutcome {
-	if (outcome.Kind == types.ReferenceOutcome && len(legs) > 0) || (outcome.Status == types.StatusPending && s.isPartyToOpenPost(caller, outcome)) {
+	if (outcome.Kind == types.ReferenceOutcome && len(legs) > 0) || (outcome.Status == types.StatusPending && s.isPartyToPost(caller, outcome)) {
 		return outcome
 	}
 	for _, index := range legs {

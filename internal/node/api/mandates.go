@@ -11,7 +11,7 @@ import (
 // ListMandates implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) ListMandates(ctx context.Context, request *connect.Request[zuvarov1.ListMandatesRequest],
 ) (*connect.Response[zuvarov1.ListMandatesResponse], error) {
-	_, party, err := s.requireFirmCaller(ctx, request.Header(), request.Msg.Firm)
+	party, err := s.requireFirmCaller(ctx, request.Header(), request.Msg.Firm)
 	if err != nil {
 		return nil, err
 	}

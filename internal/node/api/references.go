@@ -21,7 +21,7 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err := checkCount("references", len(message.References), zuvarov1.MaxReferences); err != nil {
 		return nil, err
 	}
-	_, firm, err := s.requireFirmCaller(ctx, request.Header(), message.Firm)
+	firm, err := s.requireFirmCaller(ctx, request.Header(), message.Firm)
 	if err != nil {
 		return nil, err
 	}
