@@ -65,7 +65,6 @@ expect_output '"is_repeat":true' pay_invoice 5.00 TRADE-1
 expect_output '"is_repeat":true' pay_invoice 7.00 TRADE-1
 printf 'debit_account,credit_account,amount,asset,reference\n101,201,7.00,USD,TRADE-1\n' >"$work/row.csv"
 zuvaro transfer submit "$work/row.csv" --devnet "$devnet"
-node --test "$example_directory/posted-group.test.mjs"
 
 echo "== 8. A follower does not say who operates it, so it is refused unless it is marked as an own one"
 follower_address=127.0.0.2:${own_url##*:}
@@ -80,5 +79,10 @@ done
 expect_output 'is no current validator' pay_invoice 1.00 INV-2027-4 "http://$follower_address"
 expect_output '"is_repeat":false' pay_invoice 1.00 INV-2027-4 "own=http://$follower_address"
 expect_output 'list only nodes of firm00' pay_invoice 1.00 INV-2027-5 "own=${urls##*,}"
+
+echo "== 9. A row waits for its funds, and both sides of a trade settle it once"
+second_url=$(cut -d , -f 2 <<<"$urls")
+expect_output 'Every result is as expected' node "$example_directory/instructions.mjs" "$own_url" "$second_url" "$devnet/keys" "$work/receipt.json"
+expect_output '"verdict": "valid"' verify_receipt
 
 echo "Every check passed."

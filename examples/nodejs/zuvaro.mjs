@@ -13,6 +13,11 @@ const RETRY_DELAY_MS = 250;
 const MAX_ATTEMPT_COUNT = 40;
 // The first rule of CheckReferences that finds lookalikes.
 const MIN_REFERENCE_RULE = 2;
+const MAX_REFERENCE_BYTES = 64;
+// It is set in the length of a reference that optional fields follow.
+const OPTIONS_BIT = 128;
+const [TRANSFER_BATCH, ACTION_BATCH] = [1, 3];
+const [ACTION_VERSION, POST_INSTRUCTION] = [1, 16];
 // These codes describe the node that answered, not the request.
 const RETRYABLE_CODES = ["OVERLOADED", "NODE_BEHIND", "OUTCOME_UNKNOWN", "HISTORY_UNAVAILABLE", "INTERNAL"];
 // The DER header that turns a 32-byte seed into a PKCS #8 Ed25519 key (RFC 8410).
@@ -53,6 +58,32 @@ export function parseAmount(text, decimals) {
   return BigInt(whole + fraction.padEnd(decimals, "0"));
 }
 
+function getTerms({ debitAccount, creditAccount, amount, asset }) {
+  return { debit_account: String(debitAccount), credit_account: String(creditAccount), amount_minor_units: String(parseAmount(amount, asset.decimals)) };
+}
+
+function encodeAsset({ code, decimals }) {
+  return [encodeText(code), encodeUint(decimals, 1)];
+}
+
+function encodeTransfer(transfer) {
+  const { creditFirmId, deadline, wait, endToEndId } = transfer;
+  const options = [
+    creditFirmId !== undefined && { flag: 1, value: encodeUint(creditFirmId, 2) },
+    deadline && { flag: 2, value: encodeUint(deadline.getTime(), 8) },
+    wait && { flag: 4, value: Buffer.alloc(0) },
+    endToEndId && { flag: 16, value: encodeText(endToEndId) },
+  ].filter(Boolean);
+  const flags = options.reduce((sum, { flag }) => sum + flag, 0);
+  if (Buffer.byteLength(transfer.reference) > MAX_REFERENCE_BYTES) throw new RangeError(`reference ${transfer.reference} exceeds ${MAX_REFERENCE_BYTES} bytes`);
+  return [
+    ...Object.values(getTerms(transfer)).map(encodeVarint),
+    ...encodeAsset(transfer.asset),
+    encodeText(transfer.reference, (length) => encodeUint(length + (flags ? OPTIONS_BIT : 0), 1)),
+    ...(flags ? [encodeVarint(flags), ...options.map(({ value }) => value)] : []),
+  ];
+}
+
 export class Client {
   /**
    * `urls` are nodes of the firm itself, because the client believes their answers. `chainId` is hexadecimal, `keyFile` is the parsed key file,
@@ -91,28 +122,20 @@ export class Client {
   }
 
   /**
-   * Returns a signed batch of `{debitAccount, creditAccount, amount, asset: {code, decimals}, reference}`. It is valid only
-   * on a chain whose block at `checkedHeight` has `checkedHash`. Its nonce tells it from another batch of the same transfers.
+   * Returns a signed batch of `kind` with the encoded `content`. It is valid only on a chain whose block at the end of `check`, an answer of
+   * CheckReferences, has its checked hash. Its nonce tells it from another batch of the same content.
    */
-  signBatch(transfers, checkedHeight, checkedHash) {
-    const [version, kind, signerCount, nonceLength] = [2, 1, 1, 16];
+  signBatch(kind, content, check) {
+    const [version, signerCount, nonceLength] = [2, 1, 16];
     const body = Buffer.concat([
       Buffer.from([version, kind]),
-      encodeUint(checkedHeight, 8),
-      checkedHash,
+      encodeUint(check.covered_range.last_height, 8),
+      Buffer.from(check.checked_hash, "base64"),
       randomBytes(nonceLength),
       encodeVarint(signerCount),
       encodeUint(this.firm.id, 2),
       this.publicKey,
-      encodeVarint(transfers.length),
-      ...transfers.flatMap(({ debitAccount, creditAccount, amount, asset, reference }) => [
-        encodeVarint(debitAccount),
-        encodeVarint(creditAccount),
-        encodeVarint(parseAmount(amount, asset.decimals)),
-        encodeText(asset.code),
-        encodeUint(asset.decimals, 1),
-        encodeText(reference),
-      ]),
+      ...content,
     ]);
     const batchId = createHash("sha256").update(body).digest();
     const message = Buffer.concat([Buffer.from("zuvaro/batch/v1\0"), this.chainId, batchId]);
@@ -135,67 +158,95 @@ export class Client {
     }
   }
 
+  /** Returns the answer of CheckReferences. `terms` has the accounts and the amount of each reference's row. */
+  checkReferences(references, terms) {
+    return this.callMethod("LedgerService/CheckReferences", { firm: this.firm.name, references, transfers: terms }, (response) => {
+      // Only an index that starts at height 1, and finds lookalikes, shows that a row was never paid.
+      if (response.covered_range.first_height !== "1") throw new ApiError("HISTORY_UNAVAILABLE", "the index has a gap");
+      if (terms.length > 0 && !(response.reference_rule >= MIN_REFERENCE_RULE)) throw new ApiError("NODE_BEHIND", "the node did not check for lookalikes");
+      const hasNewRow = references.length === 0 || response.used_references.length < references.length;
+      if (hasNewRow && !response.checked_hash) throw new ApiError("NODE_BEHIND", "no batch with this checked height can execute");
+    });
+  }
+
+  /** Returns the rows of SubmitBatch. Every retry sends the same bytes, which the chain executes at most once. */
+  async submitBatch(batch, includeReceiptFiles) {
+    // checked_rule stays unset, so that the node checks the references too, and refuses damaged ones and those of a predecessor.
+    const request = { batch: batch.toString("base64"), timeout_ms: SUBMIT_TIMEOUT_MS, include_receipt_files: includeReceiptFiles };
+    return (await this.callMethod("LedgerService/SubmitBatch", request)).rows;
+  }
+
   /**
-   * Settles independent transfers exactly once, and returns the rows of SubmitBatch in their order.
+   * Settles independent transfers exactly once, and returns the rows of SubmitBatch in their order. A transfer is `{debitAccount,
+   * creditAccount, amount, asset: {code, decimals}, reference}`, and optionally `creditFirmId`, `deadline` (a Date), `wait` and `endToEndId`.
    * If it throws, the outcome is unknown: call it again with the same transfers.
    */
   async settleTransfers(transfers, { includeReceiptFiles = true } = {}) {
-    const references = transfers.map((transfer) => transfer.reference);
-    const terms = transfers.map(({ debitAccount, creditAccount, amount, asset }) => ({
-      debit_account: String(debitAccount),
-      credit_account: String(creditAccount),
-      amount_minor_units: String(parseAmount(amount, asset.decimals)),
-    }));
-    const check = await this.callMethod("LedgerService/CheckReferences", { firm: this.firm.name, references, transfers: terms }, (response) => {
-      // Only an index that starts at height 1, and finds lookalikes, shows that a row was never paid.
-      if (response.covered_range.first_height !== "1") throw new ApiError("HISTORY_UNAVAILABLE", "the index has a gap");
-      if (!(response.reference_rule >= MIN_REFERENCE_RULE)) throw new ApiError("NODE_BEHIND", "the node did not check for lookalikes");
-      const hasNewRow = response.used_references.length < references.length;
-      if (hasNewRow && !response.checked_hash) throw new ApiError("NODE_BEHIND", "no batch with this checked height can execute");
-    });
+    const check = await this.checkReferences(transfers.map((transfer) => transfer.reference), transfers.map(getTerms));
     const usedIndexes = new Set(check.used_references.map((used) => used.reference_index));
     const rows = await Promise.all(
       check.used_references.map(async ({ reference_index: index, position }) => [index, await this.readFirstOutcome(transfers[index], position)]),
     );
     const newIndexes = [...transfers.keys()].filter((index) => !usedIndexes.has(index));
     if (newIndexes.length > 0) {
-      // Every retry sends these same bytes, which the chain executes at most once.
-      const batch = this.signBatch(newIndexes.map((index) => transfers[index]), check.covered_range.last_height, Buffer.from(check.checked_hash, "base64"));
-      const response = await this.callMethod("LedgerService/SubmitBatch", {
-        batch: batch.toString("base64"),
-        timeout_ms: SUBMIT_TIMEOUT_MS,
-        include_receipt_files: includeReceiptFiles,
-        // checked_rule stays unset, so that the node refuses damaged references and those of a predecessor.
-      });
-      rows.push(...response.rows.map((row, offset) => [newIndexes[offset], row]));
+      const content = [encodeVarint(newIndexes.length), ...newIndexes.flatMap((index) => encodeTransfer(transfers[index]))];
+      const newRows = await this.submitBatch(this.signBatch(TRANSFER_BATCH, content, check), includeReceiptFiles);
+      rows.push(...newRows.map((row, offset) => [newIndexes[offset], row]));
     }
     return rows.sort(([left], [right]) => left - right).map(([, row]) => row);
   }
 
+  /**
+   * Posts this firm's side of a trade, and returns its row of SubmitBatch. `legs` are transfers without a reference. The own node
+   * checks the reference and the trade id, and answers a repeat with the status of its end.
+   */
+  async postTrade({ reference, tradeId, counterpartyId, legs, deadline }) {
+    const payload = Buffer.concat([
+      Buffer.from([ACTION_VERSION, POST_INSTRUCTION]),
+      encodeVarint(legs.length),
+      ...legs.flatMap((leg) => [...Object.values(getTerms(leg)).map((value) => encodeUint(value, 8)), ...encodeAsset(leg.asset)]),
+      encodeUint(deadline.getTime(), 8),
+      encodeUint(0, 1), // It reserves nothing.
+      encodeText(tradeId),
+      encodeUint(counterpartyId, 2),
+      encodeText(""), // It has no end-to-end id and no message hash.
+      Buffer.alloc(32),
+    ]);
+    const content = [encodeText(reference), encodeVarint(payload.length), payload];
+    return (await this.submitBatch(this.signBatch(ACTION_BATCH, content, await this.checkReferences([], [])), true))[0];
+  }
+
+  /** Waits until each of `references`, which are "waiting" or "pending", has ended. It returns a Map to the answers of GetTransfer. */
+  async waitForEnds(references) {
+    const firm = this.firm.name;
+    const { height, ends } = await this.callMethod("LedgerService/FindEnds", { firm, references });
+    const openReferences = new Set(references);
+    for (const end of ends) openReferences.delete(references[end.reference_index]);
+    for (let cursor = { height: String(BigInt(height) + 1n) }; openReferences.size > 0; ) {
+      const page = await this.callMethod("QueryService/ReadFeed", { firm, cursor, follow: true, selection: "FEED_SELECTION_ENDS" });
+      for (const end of page.ends) openReferences.delete(end.reference);
+      cursor = page.next_cursor;
+    }
+    const answers = new Map();
+    for (const reference of references) answers.set(reference, await this.getTransfer({ firm, reference }));
+    return answers;
+  }
+
+  getTransfer(selection) {
+    return this.callMethod("LedgerService/GetTransfer", { ...selection, include_receipt_file: true });
+  }
+
   /** Returns the row of a transfer whose reference or a lookalike is used at `position`, in the form of SubmitBatch. */
-  async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }, position) {
-    const getTransfer = (key) => this.callMethod("LedgerService/GetTransfer", { ...key, include_receipt_file: true });
-    let { transfer: first, receipt_file } = await getTransfer({ position });
-    const expected = {
-      reference,
-      debit_account: BigInt(debitAccount),
-      credit_account: BigInt(creditAccount),
-      asset: asset.code,
-      amount: parseAmount(amount, asset.decimals),
-    };
-    const findDifferingField = (outcome) =>
-      !outcome.asset && outcome.reference === reference ? "kind" : Object.keys(expected).find((field) => String(expected[field]) !== outcome[field]);
-    // An outcome without an asset is an action. If that posted a group, its reference leads to the group's first row.
-    if (!first.asset) {
-      ({ transfer: first, receipt_file } = await getTransfer({ firm: this.firm.name, reference: first.reference }));
-      // Its other rows follow, with the same firm, reference and status. Another firm's outcome or the block's end comes next.
-      for (let offset = 1; first.asset && findDifferingField(first); offset++) {
-        const later = await getTransfer({ position: { ...first.position, index: (first.position.index ?? 0) + offset } }).catch((error) => {
-          if (error.code !== "NOT_FOUND" && error.code !== "PERMISSION_DENIED") throw error;
-        });
-        if (!["firm", "reference", "status"].every((field) => later?.transfer[field] === first[field])) break;
-        if (!findDifferingField(later.transfer)) ({ transfer: first, receipt_file } = later);
-      }
+  async readFirstOutcome(transfer, position) {
+    const { reference } = transfer;
+    const expected = { reference, kind: "transfer", asset: transfer.asset.code, ...getTerms(transfer) };
+    const findDifferingField = (outcome) => Object.keys(expected).find((field) => expected[field] !== outcome[field])?.replace("_minor_units", "");
+    let { transfer: first, receipt_file } = await this.getTransfer({ position });
+    // A waiting row or a post may have ended, and only the reference leads there. The legs of a post share it.
+    if (first.status === "waiting" || first.kind !== "transfer") {
+      const latest = await this.getTransfer({ firm: this.firm.name, reference: first.reference, include_legs: true });
+      const leg = latest.legs.find((candidate) => !findDifferingField(candidate));
+      ({ transfer: first, receipt_file } = leg ? await this.getTransfer({ position: leg.position }) : latest);
     }
     const differingField = findDifferingField(first);
     const spelling = differingField === "reference" ? { first_reference: first.reference } : {};

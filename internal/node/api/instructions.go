@@ -69,7 +69,9 @@ func (s *service) parseInstructionRequest(caller *caller, request *zuvarov1.List
 		if err := types.ValidateReference(request.Reference); err != nil {
 			return nil, newError(codeInvalidRequest, "%v", err)
 		}
-		find = func() (*ledger.InstructionReport, types.Height) { return s.State.FindInstruction(firm, request.Reference) }
+		find = func() (*ledger.InstructionReport, types.Height) {
+			return s.State.FindInstruction(firm, request.Reference)
+		}
 	} else if err := id.UnmarshalText([]byte(request.Id)); err != nil || request.Submitter != "" || request.Reference != "" {
 		return nil, newError(codeInvalidRequest, "set either an id of 64 hexadecimal digits, or submitter and reference")
 	}

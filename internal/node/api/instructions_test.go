@@ -1,0 +1,203 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+var waitFields = types.OptionalFields{CanWait: true, Deadline: types.MaxExactInteger, EndToEndID: "E2E", MessageHash: types.Hash{7}}
+
+func newRowWithFields(debit, credit types.AccountID, amount types.Amount, reference string, fields types.OptionalFields) types.Transfer {
+	row := newTransfer(debit, credit, amount, reference)
+	row.Options = chaintest.Must(types.NewRowOptions(fields))
+	return row
+}
+
+// signRows returns a version 2 batch of firm.
+func (n *testNode) signRows(firm types.FirmID, rows ...types.Transfer) *types.Batch {
+	height := n.dependencies.History.GetHeight()
+	hash, _ := n.dependencies.State.FindCheckedHash(height)
+	return n.SignBody(types.BatchBody{Kind: types.TransferBatch, CheckedHeight: height, CheckedHash: hash, Transfers: rows}, chaintest.GetSigners(firm)...)
+}
+
+func (n *testNode) listInstructions(firm types.FirmID, request *zuvarov1.ListInstructionsRequest) []*zuvarov1.Instruction {
+	return chaintest.Must(callMethod(n.ledger.ListInstructions, request, n.signFirmToken(firm))).Instructions
+}
+
+// submitRepeat returns the rows of a batch whose references are all used.
+func (n *testNode) submitRepeat(batch *types.Batch) []*zuvarov1.RowResult {
+	return chaintest.Must(callMethod(n.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes, TimeoutMs: 5000, IncludeReceiptFiles: true})).Rows
+}
+
+func expectText(t *testing.T, name string, actual any, expected string) {
+	t.Helper()
+	if text := fmt.Sprint(actual); text != expected {
+		t.Errorf("%s = %s, expected %s", name, text, expected)
+	}
+}
+
+func describeEntries(entries []*zuvarov1.Entry) (texts []string) {
+	for _, entry := range entries {
+		texts = append(texts, strings.TrimSpace(fmt.Sprintln(entry.Reference, entry.Direction, entry.Status, entry.EndToEndId, entry.MessageHash[:min(len(entry.MessageHash), 2)])))
+	}
+	return texts
+}
+
+func TestWaitingRowIsBookedOnlyAtItsEnd(t *testing.T) {
+	node, expiring := startTestNode(t), waitFields
+	expiring.Deadline = node.Genesis.Time + 4000
+	rows := []types.Transfer{
+		newRowWithFields(0, 1, 1500, "settles", waitFields), newRowWithFields(0, 1, 9000, "expires", expiring), newRowWithFields(0, 1, 9000, "waits", waitFields),
+	}
+	node.commitBatches(node.signRows(0, append(rows, newTransfer(0, 1, 9000, "fails"))...))
+	node.expectTransfer("settles", "waiting", 1500)
+	node.commitBatches(node.signRows(2, newTransfer(2, 0, 600, "funding")))
+	node.passReferenceWindow()
+	node.expectTransfer("settles", "settled", 1500)
+
+	readFeed := func(firm types.FirmID, selection zuvarov1.FeedSelection, token string) *zuvarov1.ReadFeedResponse {
+		return chaintest.Must(callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: chaintest.GetFirmName(firm), Selection: selection}, token))
+	}
+	payeeToken, submitToken := node.signFirmToken(1), signToken(submitOnlyKeyNumber, node.getClaims("firm00"))
+	statement := chaintest.Must(callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{Id: 1}, payeeToken))
+	expectText(t, "statement", []any{statement.Opening.Balance, describeEntries(statement.Entries), statement.Closing.Balance}, "[10.00 [settles credit settled E2E 07] 25.00]")
+	expectText(t, "feed", describeEntries(readFeed(1, 0, payeeToken).Entries), "[settles credit settled E2E 07]")
+	expectText(t, "feed of all entries", describeEntries(readFeed(1, zuvarov1.FeedSelection_FEED_SELECTION_ALL, payeeToken).Entries),
+		"[settles credit waiting E2E 07 expires credit waiting E2E 07 waits credit waiting E2E 07 settles credit settled E2E 07 expires credit expired E2E 07]")
+
+	feedEnds := readFeed(0, zuvarov1.FeedSelection_FEED_SELECTION_ENDS, submitToken).Ends
+	request := &zuvarov1.FindEndsRequest{Firm: "firm00", References: []string{"settles", "expires", "waits", "fails", "unused"}}
+	ends := chaintest.Must(callMethod(node.ledger.FindEnds, request, submitToken)).Ends
+	if len(ends) != 2 || !slices.EqualFunc(ends, feedEnds, func(end *zuvarov1.End, transfer *zuvarov1.Transfer) bool {
+		return proto.Equal(end.Position, transfer.Position) && request.References[end.ReferenceIndex] == transfer.Reference
+	}) {
+		t.Errorf("ends = %v, and those of the feed %v; expected the same two", ends, feedEnds)
+	}
+	_, err := callMethod(node.ledger.FindEnds, request, payeeToken)
+	expectErrorCode(t, err, codePermissionDenied)
+
+	for index := range rows {
+		rows[index].Options = types.RowOptions{}
+	}
+	for index, row := range node.submitRepeat(node.signRows(0, rows...)) {
+		expected := []string{"settled", "expired", "waiting"}[index]
+		expectText(t, "repeat", []any{row.Status, row.IsRepeat, node.checkProofFile(row.ReceiptFile).Outcome.Status}, fmt.Sprintf("[%s true %[1]s]", expected))
+	}
+	node.isCutOff.Store(true)
+	_, err = callMethod(node.ledger.FindEnds, request, submitToken)
+	expectErrorCode(t, err, codeNodeBehind)
+}
+
+func TestLaggingIndexDoesNotReportASettledRowAsWaiting(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.signRows(0, newRowWithFields(0, 1, 1500, "row", waitFields)))
+	node.dependencies.Index = nil // The handler keeps it, and it gets no further block.
+	node.commitBatches(node.signRows(2, newTransfer(2, 0, 600, "funding")))
+	if response, err := node.getTransfer("row"); err == nil && response.Transfer.Status != "settled" {
+		t.Errorf("the row is %s, expected settled or an error", response.Transfer.Status)
+	}
+}
+
+func TestPartyFindsOnlyItsOwnOutcomesUnderAnotherFirmsReference(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.signRows(0, newTransfer(0, 1, 1, "paid"), newTransfer(0, 1, 9000, "failed"), newRowWithFields(0, 1, 9000, "waits", waitFields)))
+	getTransfer := func(firm types.FirmID, reference string) (*zuvarov1.GetTransferResponse, error) {
+		return callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: "firm00", Reference: reference}, node.signFirmToken(firm))
+	}
+	expectText(t, "statuses", []string{chaintest.Must(getTransfer(1, "paid")).Transfer.Status, chaintest.Must(getTransfer(1, "waits")).Transfer.Status}, "[settled waiting]")
+	messages := map[string]bool{}
+	for reference, firm := range map[string]types.FirmID{"paid": 2, "waits": 2, "failed": 1, "unused": 1} {
+		_, err := getTransfer(firm, reference)
+		messages[strings.Replace(expectErrorCode(t, err, codePermissionDenied).Message, reference, "", 1)] = true
+	}
+	if len(messages) != 1 {
+		t.Errorf("the refusals are %v, expected one that does not tell whether the reference is used", messages)
+	}
+}
+
+func TestMemberOfACycleReadsOnlyItsOwnPart(t *testing.T) {
+	node := startTestNode(t)
+	newPosition := func(account types.AccountID, amount types.Amount, isDebit bool) action.Position {
+		return action.Position{Account: account, Amount: amount, Asset: chaintest.USD, IsDebit: isDebit}
+	}
+	cycle := &action.PostCycle{Deadline: types.MaxExactInteger, Positions: []action.Position{newPosition(1, 1001, true), newPosition(2, 1101, false), newPosition(3, 100, true)}}
+	for _, firm := range []types.FirmID{1, 3} {
+		node.commitBatches(node.signAction(firm, "mandate", &action.GrantMandate{Account: types.AccountID(firm), DailyCap: 5000, Expiry: types.MaxExactInteger}))
+	}
+	node.commitBatches(node.signAction(0, "cycle", cycle))
+	for firm, expected := range []string{"[3 [firm01 0.01]]", "[1 [firm01 0.01]]", "[1 []]", "[1 []]"} {
+		listed := node.listInstructions(types.FirmID(firm), &zuvarov1.ListInstructionsRequest{Firm: chaintest.GetFirmName(types.FirmID(firm))})[0]
+		var shortfalls []string
+		for _, shortfall := range listed.Shortfalls {
+			shortfalls = append(shortfalls, shortfall.Firm, shortfall.AmountDecimal)
+		}
+		expectText(t, fmt.Sprint("legs and shortfalls for firm ", firm), []any{len(listed.Legs), shortfalls}, expected)
+	}
+	request := &zuvarov1.GetTransferRequest{Firm: "firm00", Reference: "cycle", IncludeLegs: true}
+	expectText(t, "status of the open cycle", chaintest.Must(callMethod(node.ledger.GetTransfer, request, node.signFirmToken(3))).Transfer.Status, "pending")
+
+	node.commitBatches(node.signRows(0, newTransfer(0, 1, 1, "top-up")))
+	own := chaintest.Must(callMethod(node.ledger.GetTransfer, request, node.signFirmToken(3)))
+	expectText(t, "member's end", []any{own.Transfer.Status, own.Transfer.Kind, own.Transfer.AmountDecimal, len(own.Legs), len(own.LegProofs.Outcomes)}, "[settled debit 1.00 1 1]")
+	legs := chaintest.Must(callMethod(node.ledger.GetTransfer, request, node.signFirmToken(0))).Legs
+	_, err := callMethod(node.ledger.GetReceipts, &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{legs[0].Position}, IsCompact: true}, node.signFirmToken(3))
+	expectErrorCode(t, err, codePermissionDenied)
+	mandates := chaintest.Must(callMethod(node.ledger.ListMandates, &zuvarov1.ListMandatesRequest{Firm: "firm03"}, node.signFirmToken(3))).Mandates
+	expectText(t, "legs of the house, and the member's mandates", []any{len(legs), len(mandates), mandates[0].UsedDecimal}, "[3 1 1.00]")
+
+	cycle.Deadline--
+	row := node.submitRepeat(node.signAction(0, "cycle", cycle))[0]
+	expectText(t, "rerun with another deadline", []any{row.Status, row.IsRepeat}, "[settled true]")
+}
+
+func TestPostThatNobodyHasApprovedRevealsNoBalance(t *testing.T) {
+	node := startTestNode(t)
+	post := &action.PostInstruction{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{{Debit: 1, Credit: 0, Amount: 1001, Asset: chaintest.USD}}}
+	request := &zuvarov1.ListInstructionsRequest{Submitter: "firm00", Reference: "probe"}
+	node.commitBatches(node.signAction(0, "probe", post))
+	expectText(t, "shortfalls for the poster and the owner", []any{node.listInstructions(0, request)[0].Shortfalls, node.listInstructions(1, request)[0].Shortfalls[0].AmountDecimal}, "[[] 0.01]")
+	expectText(t, "instructions for another firm", node.listInstructions(2, request), "[]")
+	node.commitBatches(node.signAction(1, "approval", &action.ApproveGroup{Group: post.GetID(0, "probe")}))
+	shortfall := node.listInstructions(0, request)[0].Shortfalls[0]
+	expectText(t, "shortfall after the approval", []any{shortfall.Firm, shortfall.AmountMinorUnits}, "[firm01 0]")
+}
+
+func TestPagesListEachInstructionOnceWithinTheirSize(t *testing.T) {
+	const rowCount = 2 * types.MaxBatchTransfers
+	node, fields := startTestNode(t), waitFields
+	fields.EndToEndID = strings.Repeat("e", types.MaxEndToEndIDLength)
+	rows := make([]types.Transfer, rowCount)
+	for index := range rows {
+		rows[index] = newRowWithFields(0, 1, 9000, fmt.Sprintf("row-%060d", index), fields)
+	}
+	for chunk := range slices.Chunk(rows, 1024) {
+		node.commitBatches(node.signRows(0, chunk...))
+	}
+	listedCount, request := 0, &zuvarov1.ListInstructionsRequest{Firm: "firm01", Kind: "row"}
+	for hasMore := true; hasMore; hasMore = request.Cursor != 0 {
+		page := chaintest.Must(callMethod(node.ledger.ListInstructions, request, node.signFirmToken(1)))
+		for _, instruction := range page.Instructions {
+			expectText(t, "reference", instruction.Reference, rows[listedCount].Reference)
+			listedCount++
+		}
+		if request.Cursor = page.NextCursor; proto.Size(page) > 4<<20 {
+			t.Errorf("a page has %d bytes, expected at most 4 MiB", proto.Size(page))
+		}
+	}
+	expectText(t, "listed rows", listedCount, fmt.Sprint(rowCount))
+	for request, code := range map[*zuvarov1.ListInstructionsRequest]zuvarov1.ErrorCode{
+		{Firm: "firm00"}: codePermissionDenied, {}: codeInvalidRequest, {Firm: "firm01", Kind: "rows"}: codeInvalidRequest, {Id: "12"}: codeInvalidRequest,
+	} {
+		_, err := callMethod(node.ledger.ListInstructions, request, node.signFirmToken(1))
+		expectErrorCode(t, err, code)
+	}
+}
