@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 
 type cluster struct {
 	*devnet.Devnet
-	t *testing.T
+	t testing.TB
 }
 
 func getFirmName(index int) string { return fmt.Sprintf("firm%02d", index) }
@@ -54,7 +54,7 @@ func startCluster(t *testing.T, partitions ...[]string) *cluster {
 	return startConfiguredCluster(t, func(*devnet.InitOptions) {}, partitions...)
 }
 
-func startConfiguredCluster(t *testing.T, configure func(*devnet.InitOptions), partitions ...[]string) *cluster {
+func startConfiguredCluster(t testing.TB, configure func(*devnet.InitOptions), partitions ...[]string) *cluster {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts validator processes")

@@ -11,7 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func requireConflict(t *testing.T, result client.Result, firstStatus string) {
+func requireConflict(t testing.TB, result client.Result, firstStatus string) {
 	t.Helper()
 	if conflict, isConflict := errors.AsType[*client.ConflictError](result.Err); !isConflict || conflict.First.Status != firstStatus {
 		t.Fatalf("the result is %s with error %v, expected a conflict with a use that is %s", result.Status, result.Err, firstStatus)

@@ -45,7 +45,7 @@ func expectText(t *testing.T, name string, actual any, expected string) {
 	}
 }
 
-func describeEntries(entries []*zuvarov1.Entry) (texts []string) {
+func describePaymentData(entries []*zuvarov1.Entry) (texts []string) {
 	for _, entry := range entries {
 		texts = append(texts, strings.TrimSpace(fmt.Sprintln(entry.Reference, entry.Direction, entry.Status, entry.EndToEndId, entry.MessageHash[:min(len(entry.MessageHash), 2)])))
 	}
@@ -69,9 +69,9 @@ func TestWaitingRowIsBookedOnlyAtItsEnd(t *testing.T) {
 	}
 	payeeToken, submitToken := node.signFirmToken(1), signToken(submitOnlyKeyNumber, node.getClaims("firm00"))
 	statement := chaintest.Must(callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{Id: 1}, payeeToken))
-	expectText(t, "statement", []any{statement.Opening.Balance, describeEntries(statement.Entries), statement.Closing.Balance}, "[10.00 [settles credit settled E2E 07] 25.00]")
-	expectText(t, "feed", describeEntries(readFeed(1, 0, payeeToken).Entries), "[settles credit settled E2E 07]")
-	expectText(t, "feed of all entries", describeEntries(readFeed(1, zuvarov1.FeedSelection_FEED_SELECTION_ALL, payeeToken).Entries),
+	expectText(t, "statement", []any{statement.Opening.Balance, describePaymentData(statement.Entries), statement.Closing.Balance}, "[10.00 [settles credit settled E2E 07] 25.00]")
+	expectText(t, "feed", describePaymentData(readFeed(1, 0, payeeToken).Entries), "[settles credit settled E2E 07]")
+	expectText(t, "feed of all entries", describePaymentData(readFeed(1, zuvarov1.FeedSelection_FEED_SELECTION_ALL, payeeToken).Entries),
 		"[settles credit waiting E2E 07 expires credit waiting E2E 07 waits credit waiting E2E 07 settles credit settled E2E 07 expires credit expired E2E 07]")
 
 	feedEnds := readFeed(0, zuvarov1.FeedSelection_FEED_SELECTION_ENDS, submitToken).Ends
