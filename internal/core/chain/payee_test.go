@@ -2,9 +2,13 @@ package chain_test
 
 import (
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -39,6 +43,22 @@ func TestDefaultAccountIsAnOpenAccountOfTheFirm(t *testing.T) {
 	c.expectTransfer(types.StatusSettled, 5, 1, account.Balance)
 	c.expectAction(types.StatusSettled, 1, &action.CloseAccount{Account: 5})
 	expectDefaults("[{9 EUR/2}]")
+}
+
+func TestAccountsFileRefusesPayeesThatNoActionCouldSet(t *testing.T) {
+	accounts := chaintest.NewFixture(chaintest.Options{}).Accounts
+	for name, firms := range map[string][]ledger.Firm{
+		"repeated BIC":    {{BIC: "AAAAGB2LXXX"}, {}, {BIC: "AAAAGB2LXXX"}},
+		"short BIC":       {{BIC: "AAAAGB2L"}},
+		"foreign account": {{DefaultAccounts: []action.NewAccount{{ID: 1, Asset: chaintest.USD}}}},
+		"unknown account": {{DefaultAccounts: []action.NewAccount{{ID: 100, Asset: chaintest.USD}}}},
+		"other asset":     {{DefaultAccounts: []action.NewAccount{{ID: 0, Asset: chaintest.EUR}}}},
+		"two defaults":    {{DefaultAccounts: []action.NewAccount{{ID: 0, Asset: chaintest.USD}, {ID: 4, Asset: chaintest.USD}}}},
+	} {
+		if _, err := ledger.WriteAccountsFileWithFirms(io.Discard, accounts, crypto.Seed{}, firms); err == nil {
+			t.Errorf("a file with a %s is written", name)
+		}
+	}
 }
 
 func TestProtocol3ExecutesASettlementActionAsAnUnknownKind(t *testing.T) {

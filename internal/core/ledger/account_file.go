@@ -40,11 +40,11 @@ type accountsFile struct {
 // WriteAccountsFile writes the opening accounts, in any order, and returns the file's SHA-256 for
 // Genesis.AccountsHash. saltSeed must be unknown outside the nodes: it salts every Merkle leaf.
 func WriteAccountsFile(writer io.Writer, accounts []types.Account, saltSeed crypto.Seed) (types.Hash, error) {
-	return WriteSuccessorAccountsFile(writer, accounts, saltSeed, nil)
+	return WriteAccountsFileWithFirms(writer, accounts, saltSeed, nil)
 }
 
-// WriteSuccessorAccountsFile is WriteAccountsFile for a chain that starts with the approval thresholds, BICs and default accounts of firms.
-func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, saltSeed crypto.Seed, firms []Firm) (types.Hash, error) {
+// WriteAccountsFileWithFirms is WriteAccountsFile for a chain that starts with the approval thresholds, BICs and default accounts of firms.
+func WriteAccountsFileWithFirms(writer io.Writer, accounts []types.Account, saltSeed crypto.Seed, firms []Firm) (types.Hash, error) {
 	var assets []types.Asset
 	records, assetIndexes := make([]accountRecord, len(accounts)), map[types.Asset]uint16{}
 	accounts = slices.Clone(accounts)
@@ -63,6 +63,9 @@ func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, salt
 	}
 	if len(records) > MaxAccounts || len(assets) > MaxAssets {
 		return types.Hash{}, fmt.Errorf("%d accounts of %d assets exceed the limits %d and %d", len(records), len(assets), MaxAccounts, MaxAssets)
+	}
+	if err := checkPayees(firms, accounts); err != nil {
+		return types.Hash{}, err
 	}
 	header := binary.AppendUvarint(append([]byte{accountsFileVersion}, saltSeed[:]...), uint64(len(assets)))
 	for _, asset := range assets {
@@ -106,8 +109,11 @@ func ReadAccountsFile(reader io.Reader) ([]types.Account, crypto.Seed, error) {
 	if err != nil {
 		return nil, crypto.Seed{}, err
 	}
-	getRecord := func(index int) accountRecord { return file.records[index] }
-	return listAccounts(len(file.records), getRecord, file.assets), file.saltSeed, nil
+	return file.listAccounts(), file.saltSeed, nil
+}
+
+func (f *accountsFile) listAccounts() []types.Account {
+	return listAccounts(len(f.records), func(index int) accountRecord { return f.records[index] }, f.assets)
 }
 
 func listAccounts(count int, getRecord func(index int) accountRecord, assets []Asset) []types.Account {
@@ -145,6 +151,9 @@ func readAccountsFile(reader io.Reader) (*accountsFile, types.Hash, error) {
 	}
 	if err == nil {
 		err = ExpectEnd(reader)
+	}
+	if err == nil && selectFileVersion(file.firms) == payeesFileVersion {
+		err = checkPayees(file.firms, file.listAccounts())
 	}
 	if err != nil {
 		return nil, types.Hash{}, fmt.Errorf("read accounts file: %w", err)

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -40,6 +42,26 @@ func (e *actionExecution) setDefaultAccount(id types.AccountID) *Refusal {
 
 func (f *Firm) removeDefaultAccount(id types.AccountID) {
 	f.DefaultAccounts = slices.DeleteFunc(slices.Clone(f.DefaultAccounts), func(account action.NewAccount) bool { return account.ID == id })
+}
+
+// checkPayees applies the rules of the actions to the payee fields of firms, and to accounts, which ascend by id.
+func checkPayees(firms []Firm, accounts []types.Account) error {
+	isBICTaken := map[string]bool{}
+	for id := range firms {
+		firm, hasDefault := &firms[id], map[types.Asset]bool{}
+		if parsed, _ := types.ParseBIC(firm.BIC); parsed != firm.BIC || isBICTaken[firm.BIC] {
+			return fmt.Errorf("BIC %q of firm number %d is malformed, or belongs to an earlier firm", firm.BIC, id)
+		}
+		isBICTaken[firm.BIC] = firm.BIC != ""
+		for _, listed := range firm.DefaultAccounts {
+			index, isFound := slices.BinarySearchFunc(accounts, listed.ID, func(account types.Account, id types.AccountID) int { return cmp.Compare(account.ID, id) })
+			if !isFound || int(accounts[index].Firm) != id || accounts[index].Asset != listed.Asset || accounts[index].IsClosed || hasDefault[listed.Asset] {
+				return fmt.Errorf("default account %d of firm number %d must be an open account of that firm, and its only default in %s", listed.ID, id, listed.Asset)
+			}
+			hasDefault[listed.Asset] = true
+		}
+	}
+	return nil
 }
 
 func (f *Firm) hasPayeeFields() bool { return f.BIC != "" || len(f.DefaultAccounts) > 0 }

@@ -53,7 +53,7 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 	if err := charter.Validate(); err != nil {
 		return nil, nil, err
 	}
-	predecessor.AccountsHash, err = ledger.WriteSuccessorAccountsFile(accountsFile, accounts, snapshot.DeriveSaltSeed(), directory.Firms)
+	predecessor.AccountsHash, err = ledger.WriteAccountsFileWithFirms(accountsFile, accounts, snapshot.DeriveSaltSeed(), directory.Firms)
 	return charter, notes, err
 }
 
