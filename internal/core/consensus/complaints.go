@@ -34,6 +34,7 @@ type complaintCollector struct {
 	lag          *lagRecovery
 	aggregator   *voteAggregator
 	votes        *voteCollector
+	prober       *prober
 
 	// certified holds the quorums' complaints that no block has recorded, one for each firm.
 	certified []types.Complaint
@@ -69,7 +70,7 @@ func (c *complaintCollector) getJudgmentDeadline() time.Duration {
 	if c.isJudged || !c.isFilteredRound() || !c.guard.canVote() {
 		return never
 	}
-	return c.timer.getTimelyDeadline()
+	return min(c.timer.getTimelyDeadline(), c.prober.getLateProbeDeadline())
 }
 
 // tryJudgeProposer complains about the round's proposer at most once.

@@ -31,6 +31,8 @@ type heightState struct {
 	// commit is a verified commit certificate, whose block may still be missing.
 	commit                   *types.SignedStatement
 	isCommitting, hasAlarmed bool
+	// mayHaveLocks says that a proposal or a prevote has arrived.
+	mayHaveLocks bool
 	// parentManifest may be nil.
 	parentManifest *types.Manifest
 	// seenAt is when the last proposal or else the commit certificate arrived, or never.
@@ -42,6 +44,7 @@ type roundState struct {
 	number    types.Round
 	admission *types.SignedStatement
 	proposer  int
+	enteredAt time.Duration
 	proposal  *ProposalMessage
 	// isProposalRefused says that its header alone breaks the inclusion rule. Its block is loaded only for a certificate.
 	isProposalRefused bool

@@ -49,9 +49,10 @@ func newFenceState(config Config) fenceState {
 // restartFence finds the position up to which this key may have signed before the start.
 type restartFence struct {
 	*environment
-	guard *signingGuard
-	lag   *lagRecovery
-	rules *roundRules
+	guard  *signingGuard
+	lag    *lagRecovery
+	rules  *roundRules
+	prober *prober
 
 	fenceState
 }
@@ -82,7 +83,7 @@ func (f *restartFence) retryFence(now time.Duration) {
 		return hasAnswered
 	})
 	attempt := int((now - f.startedAt) / fenceRetryDelay)
-	f.sendToPeers(f.selectPeerWindow(peers, attempt), &PositionRequest{Nonce: f.config.Nonce})
+	f.askPeers(f.selectPeerWindow(peers, attempt))
 	if f.isAwaitingFirstRecord() {
 		f.sendToPeers(f.selectPeerWindow(f.getAllPeers(), attempt), &StatusMessage{Position: f.getPosition()})
 	}
@@ -92,6 +93,16 @@ func (f *restartFence) retryFence(now time.Duration) {
 			f.lag.handleStatus(peer, f.answers[peer])
 		}
 	}
+}
+
+// askPeers takes ownership of peers. The question is a probe too, so hung proposers are known when the fence ends.
+func (f *restartFence) askPeers(peers []transport.PeerID) {
+	for _, peer := range peers {
+		if f.config.IsConnected(peer) && !f.isGrouped() {
+			f.prober.recordProbe(peer)
+		}
+	}
+	f.sendToPeers(peers, &PositionRequest{Nonce: f.config.Nonce})
 }
 
 func (f *restartFence) handlePositionResponse(peer transport.PeerID, response *PositionResponse) {

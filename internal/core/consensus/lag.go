@@ -20,6 +20,11 @@ const (
 	recoveryStepCount = 4
 )
 
+// getMaxHiddenHeights returns the number of heights that can pass unnoticed by a validator with timely links.
+func (s *decisionState) getMaxHiddenHeights() types.Height {
+	return types.Height((presenceLead-1)/s.view.Parameters.GetBlockInterval()) + 1 + paceBurst
+}
+
 // deferredMessage waits until this node reaches position.
 type deferredMessage struct {
 	peer     transport.PeerID

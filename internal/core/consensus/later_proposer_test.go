@@ -45,6 +45,7 @@ func TestProposerThatJoinsALaterRoundCutsAtOnceAfterAParentFromTheFuture(t *test
 	h := newFencedHarness(t)
 	h.clockLag = 2000
 	h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.GetProposer(1) == h.self })
+	h.deliverPrevote()
 	h.certify(types.Statement{Type: types.Timeout, Height: h.view.GetHeight()})
 	h.now += consensus.NewDefaultTiming().LockWait
 	h.machine.HandleTick()
@@ -53,5 +54,30 @@ func TestProposerThatJoinsALaterRoundCutsAtOnceAfterAParentFromTheFuture(t *test
 		return build.Round == 1 && build.DueAt <= h.now
 	}) {
 		t.Errorf("effects are %+v, expected a block of round 1 that is due by %v", effects, h.now)
+	}
+}
+
+// deliverPrevote shows the machine that round 0 had a proposal.
+func (h *harness) deliverPrevote() {
+	voter := h.getOthers()[0]
+	h.deliver(int(voter), &consensus.VoteMessage{Vote: chaintest.SignStatement(h.view, h.newBlock(1, 0).Header.GetStatement(types.Prevote, 0), voter)})
+}
+
+func TestProposerWaitsForLocksOnlyIfAnEarlierRoundHadAProposal(t *testing.T) {
+	for _, hasPrevote := range []bool{false, true} {
+		h := newFencedHarness(t)
+		h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.GetProposer(1) == h.self })
+		if hasPrevote {
+			h.deliverPrevote()
+		}
+		timeouts := chaintest.SignStatement(h.view, types.Statement{Type: types.Timeout, Height: h.view.GetHeight()}, h.getOthers()...)
+		h.machine.HandleMessage(h.getPeer(int(h.getOthers()[0])), &consensus.CertificateMessage{Certificate: timeouts})
+		isBuilding := slices.ContainsFunc(h.machine.TakeEffects(), func(effect consensus.Effect) bool {
+			_, isBuild := effect.(consensus.BuildBlock)
+			return isBuild
+		})
+		if isBuilding == hasPrevote {
+			t.Errorf("builds at once: %t, with a prevote in round 0: %t", isBuilding, hasPrevote)
+		}
 	}
 }

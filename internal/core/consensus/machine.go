@@ -40,8 +40,8 @@ type Machine struct {
 	votes        *voteCollector
 	rules        *roundRules
 	prober       *prober
-	timeouts     *timeoutRule
 	complaints   *complaintCollector
+	timeouts     *timeoutRule
 	proposer     *proposerRole
 	confirms     *confirmCollector
 	fence        *restartFence
@@ -65,14 +65,14 @@ func NewMachine(config Config) *Machine {
 		environment: shared, filter: m.filter, candidates: m.candidates, guard: m.guard,
 		timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, onRound: m.startRound,
 	}
-	m.prober = &prober{environment: shared, guard: m.guard, timer: m.timer, votes: m.votes}
-	m.timeouts = &timeoutRule{
-		environment: shared, candidates: m.candidates, guard: m.guard,
-		timer: m.timer, reachability: m.reachability, votes: m.votes, prober: m.prober,
-	}
+	m.prober = &prober{environment: shared, guard: m.guard, timer: m.timer, reachability: m.reachability, votes: m.votes, pending: map[transport.PeerID]pendingProbe{}}
 	m.complaints = &complaintCollector{
 		environment: shared, filter: m.filter, tallyFactory: tallies, candidates: m.candidates, guard: m.guard,
-		timer: m.timer, lag: m.lag, aggregator: m.aggregator, votes: m.votes,
+		timer: m.timer, lag: m.lag, aggregator: m.aggregator, votes: m.votes, prober: m.prober,
+	}
+	m.timeouts = &timeoutRule{
+		environment: shared, candidates: m.candidates, guard: m.guard,
+		timer: m.timer, reachability: m.reachability, votes: m.votes, prober: m.prober, complaints: m.complaints,
 	}
 	m.proposer = &proposerRole{
 		environment: shared, candidates: m.candidates, guard: m.guard,
@@ -83,7 +83,7 @@ func NewMachine(config Config) *Machine {
 		presence: m.presence, aggregator: m.aggregator, proposer: m.proposer,
 		collections: map[types.Height]*confirmCollection{}, budgets: map[transport.PeerID]ratelimit.Bucket{},
 	}
-	m.fence = &restartFence{environment: shared, guard: m.guard, lag: m.lag, rules: m.rules, fenceState: newFenceState(config)}
+	m.fence = &restartFence{environment: shared, guard: m.guard, lag: m.lag, rules: m.rules, prober: m.prober, fenceState: newFenceState(config)}
 	m.votes.onCertificate = m.rules.applyCertificate
 	if config.Signer == nil {
 		m.guard.phase = phaseFollowing
@@ -146,7 +146,7 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 	if !m.filter.admitMessage(peer, message) {
 		return
 	}
-	m.prober.recordProbeAnswer(peer)
+	m.prober.forgetProbes(peer)
 	m.timer.recordLateMessage(peer, message)
 	m.dispatchMessage(peer, message)
 	m.applyRules()
@@ -161,6 +161,7 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 			m.presence.recordPresence(peer, message.Vote.Height+1)
 			m.confirms.handleConfirmVote(peer, message)
 		} else {
+			m.proposer.recordVote(message.Vote.Statement)
 			m.votes.handleVote(peer, message)
 		}
 	case *CertificateMessage:
@@ -173,6 +174,7 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.proposer.handleLock(peer, message)
 	case *StatusMessage:
 		m.fence.recordGenesisPeer(peer, message.Position)
+		m.reachability.recordPeerHeight(peer, message.Position.Height)
 		m.lag.handleStatus(peer, message.Position)
 	case *AbstentionMessage:
 		m.timeouts.handleAbstention(peer, message.Position)
@@ -193,6 +195,7 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 	case *PositionRequest:
 		m.guard.handlePositionRequest(peer, message.Nonce)
 	case *PositionResponse:
+		m.reachability.recordPeerHeight(peer, message.Position.Height)
 		m.fence.handlePositionResponse(peer, message)
 	}
 }
@@ -250,10 +253,10 @@ func (m *Machine) replayDeferred() bool {
 
 // HandleLinkChange reports that the link to peer went up or down. A new link is sent what it may have missed.
 func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
-	if isUp {
+	if m.prober.forgetProbes(peer); isUp {
 		m.sendToPeer(peer, &StatusMessage{Position: m.getPosition()})
 		if m.guard.phase == phaseAsking {
-			m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
+			m.fence.askPeers([]transport.PeerID{peer})
 		}
 		if m.round.proposal != nil && m.round.proposer == m.selfIndex {
 			m.sendToPeer(peer, m.round.proposal)
@@ -269,7 +272,7 @@ func (m *Machine) HandleStreamedPart(position Position) {
 		return
 	}
 	m.timer.recordStreamedPart()
-	m.prober.recordProbeAnswer(m.getPeer(m.round.proposer))
+	m.prober.forgetProbes(m.getPeer(m.round.proposer))
 	m.prober.scheduleProbe()
 }
 

@@ -2,30 +2,34 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // A probe is a PositionRequest, and any message is its answer. A round ends early if its proposer is linked but
-// has left a probe unanswered. See journal/critical-path.md and journal/probing-ahead.md.
+// has left a probe unanswered. See journal/failure-tail.md.
 
 const (
-	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
-	// chain takes about this long to record who is absent.
-	lookaheadPeriod = 30 * time.Second
+	// lookaheadPeriod is how long after a lost round all coming proposers are probed. Failures come together, and
+	// participation data takes about this long to show them.
+	lookaheadPeriod = 2 * time.Second
 	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number if none of them is filtered.
-	lookaheadRounds, lateLookaheadRounds = 2, 8
-	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
+	lookaheadRounds, lateLookaheadRounds = 4, 8
+	// maxProbeAge is the age at which an unanswered probe is forgotten, because it or its answer may have been dropped.
 	maxProbeAge = 3 * time.Second
+	// After a parent with steadySliceCount slices, a pause in the stream is probably a failure and not a pause in the traffic.
+	steadySliceCount = 6
 )
 
 // proposerProbe schedules the probes of one round.
 type proposerProbe struct {
 	// sendAt is never while no probe is due.
 	sendAt time.Duration
-	// isSent limits a round to one probe for missing parts.
+	// isSent says that the pause in the proposer's stream has had its probe.
 	isSent         bool
 	isLookaheadDue bool
 }
@@ -36,19 +40,22 @@ type pendingProbe struct{ firstSentAt, lastSentAt time.Duration }
 // prober finds the proposers that are linked but silent.
 type prober struct {
 	*environment
-	guard *signingGuard
-	timer *roundTimer
-	votes *voteCollector
+	guard        *signingGuard
+	timer        *roundTimer
+	reachability *reachabilityTracker
+	votes        *voteCollector
 
 	pending        map[transport.PeerID]pendingProbe
 	lookaheadUntil time.Duration
-	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
-	hasParentSlices bool
-	probe           proposerProbe
+	// parentSliceCount is that of the parent's proposal. This height's proposer probably streams about as many.
+	parentSliceCount int
+	probe            proposerProbe
 }
 
 func (p *prober) recordParent() {
-	p.hasParentSlices = p.round.proposal != nil && len(p.round.proposal.Manifest.SliceHashes) > 0
+	if p.parentSliceCount = 0; p.round.proposal != nil {
+		p.parentSliceCount = len(p.round.proposal.Manifest.SliceHashes)
+	}
 }
 
 // startProbing follows the entry into a round.
@@ -59,17 +66,21 @@ func (p *prober) startProbing() {
 	if p.round.number > 0 && p.guard.canVote() {
 		p.lookaheadUntil = now + lookaheadPeriod
 	}
-	if p.scheduleProbe(); now < p.lookaheadUntil {
+	if p.scheduleProbe(); len(p.listSuspectedProposers()) > 0 {
 		p.probe.sendAt, p.probe.isLookaheadDue = now, true
 	}
 }
 
 // scheduleProbe restarts the wait for the proposer's next part. There is no probe after an empty parent, where
-// no part is expected, nor so late that the round's own deadline is about as near: the answers would delay the proposal.
+// no part is expected, nor for sparse traffic when the block is nearly due: the answers would delay the proposal.
 func (p *prober) scheduleProbe() {
 	probe, gap := &p.probe, p.config.Timing.ProposalTimeout/2
-	probe.sendAt = p.getNow() + gap + p.timer.loadDelay
-	if !p.hasParentSlices || probe.isSent || p.round.proposer == p.selfIndex || probe.sendAt+gap > p.timer.dueAt+2*p.timer.roundTrip {
+	probe.sendAt, probe.isSent = p.getNow()+gap+p.timer.loadDelay, false
+	if !p.timer.isStreamed {
+		probe.sendAt += p.timer.roundTrip / 2
+	}
+	isNearlyDue := probe.sendAt+gap > p.timer.dueAt+2*p.timer.roundTrip
+	if p.parentSliceCount == 0 || p.round.proposer == p.selfIndex || (isNearlyDue && p.parentSliceCount < steadySliceCount) {
 		probe.sendAt = never
 	}
 }
@@ -79,61 +90,93 @@ func (p *prober) sendProbeIfDue(now time.Duration) {
 	if now < probe.sendAt {
 		return
 	}
-	if probe.sendAt = never; !p.votes.canTimeOut() || p.round.proposal != nil {
+	if probe.sendAt = never; !p.guard.isActive() || p.round.proposal != nil {
 		return
 	}
 	_, isPending := p.pending[p.getPeer(p.round.proposer)]
 	switch {
 	case probe.isLookaheadDue:
 		probe.isLookaheadDue = false
-		p.probeValidator(p.round.proposer)
-		p.probeComingProposers()
+		p.probeValidators(p.listSuspectedProposers())
 		p.scheduleProbe()
+	case !probe.isSent && p.timer.isStreamed && p.parentSliceCount >= steadySliceCount:
+		p.probeValidators(p.listComingProposers())
 	case !probe.isSent:
-		p.probeValidator(p.round.proposer)
+		p.probeValidators([]int{p.round.proposer})
 		// An answer is overdue by then.
 		probe.isSent, probe.sendAt = true, now+p.timer.getNetworkDelay()+p.config.Timing.ProposalTimeout/8
 	case isPending:
-		p.probeComingProposers()
+		p.probeValidators(p.listComingProposers())
 	}
 }
 
-// probeComingProposers lets the waits for several stopped proposers overlap.
-func (p *prober) probeComingProposers() {
+// listComingProposers returns the proposers of this round, the next ones, and the first of the next height. Probing them
+// together lets the waits for several stopped proposers overlap.
+func (p *prober) listComingProposers() (indexes []int) {
 	lastRound := p.round.number + lookaheadRounds
 	if p.round.number+1 >= schedule.FirstUnfilteredRound {
 		lastRound = p.round.number + lateLookaheadRounds
 	}
-	for round := p.round.number + 1; round <= lastRound; round++ {
-		p.probeValidator(p.view.GetProposer(round))
+	for round := p.round.number; round <= lastRound; round++ {
+		indexes = append(indexes, p.view.GetProposer(round))
 	}
-	p.probeValidator(p.view.PredictNextProposer(0))
+	for round := range types.Round(schedule.FirstUnfilteredRound) {
+		indexes = append(indexes, p.view.PredictNextProposer(round))
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
-func (p *prober) probeValidator(index int) {
-	if index == p.selfIndex || !p.isReachable(index) || p.isGrouped() {
-		return
+// listSuspectedProposers returns the coming proposers that participation data lacks, or all of them after a lost round.
+func (p *prober) listSuspectedProposers() []int {
+	if p.getNow() < p.lookaheadUntil {
+		return p.listComingProposers()
 	}
-	peer, now := p.getPeer(index), p.getNow()
+	// An absent validator is drawn only in an unfiltered round, and would be probed for as long as it is absent.
+	return slices.DeleteFunc(p.listComingProposers(), func(index int) bool { return !p.reachability.isSuspected(index) || !p.view.IsAvailable(index) })
+}
+
+func (p *prober) probeValidators(indexes []int) {
+	for _, index := range indexes {
+		if index != p.selfIndex && p.isReachable(index) && !p.isGrouped() {
+			p.recordProbe(p.getPeer(index))
+			p.sendToPeer(p.getPeer(index), &PositionRequest{Nonce: p.config.Nonce})
+		}
+	}
+}
+
+// recordProbe starts the wait for any message of peer, unless it has started.
+func (p *prober) recordProbe(peer transport.PeerID) {
 	probe, isPending := p.pending[peer]
-	if !isPending {
-		probe.firstSentAt = now
+	if probe.lastSentAt = p.getNow(); !isPending {
+		probe.firstSentAt = probe.lastSentAt
 	}
-	if p.pending == nil {
-		p.pending = map[transport.PeerID]pendingProbe{}
-	}
-	probe.lastSentAt = now
 	p.pending[peer] = probe
-	p.sendToPeer(peer, &PositionRequest{Nonce: p.config.Nonce})
 }
 
 // getProbeDeadline returns when the proposer's silence ends the round. The timeout grows with the round, so that a slow network still decides.
 func (p *prober) getProbeDeadline() time.Duration {
 	probe, isPending := p.pending[p.getPeer(p.round.proposer)]
-	if !isPending {
+	if !isPending || p.round.proposal != nil {
 		return never
 	}
-	return probe.firstSentAt + p.timer.getProposalTimeout() + p.timer.getNetworkDelay() + p.timer.getCheckExtension()
+	timeout := p.timer.getProposalTimeout()
+	deadline := probe.firstSentAt + max(timeout, p.timer.roundTrip+timeout/2) + p.timer.loadDelay/2
+	if p.timer.isSaturated() {
+		deadline += p.timer.getCheckExtension()
+	}
+	return deadline
 }
 
-func (p *prober) recordProbeAnswer(peer transport.PeerID) { delete(p.pending, peer) }
+// getLateProbeDeadline is getProbeDeadline if the proposer has fallen silent in its own round, and too late for the
+// next one to be on time. Otherwise it is never.
+func (p *prober) getLateProbeDeadline() time.Duration {
+	deadline := p.getProbeDeadline()
+	if p.pending[p.getPeer(p.round.proposer)].firstSentAt <= p.round.enteredAt || deadline <= p.timer.getLeaveDeadline() {
+		return never
+	}
+	return deadline
+}
+
+// forgetProbes follows any message of peer, and a change of its link, which may have lost them.
+func (p *prober) forgetProbes(peer transport.PeerID) { delete(p.pending, peer) }

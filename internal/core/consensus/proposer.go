@@ -93,7 +93,7 @@ func (r *proposerRole) handleLock(peer transport.PeerID, message *LockMessage) {
 func (r *proposerRole) tryPropose() bool {
 	r.startProposing()
 	state, now := r.state, r.getNow()
-	if state == nil || state.hasChosen || !r.guard.canVote() || (now < state.locksDeadline && !r.hasAllLocks()) {
+	if state == nil || state.hasChosen || !r.guard.canVote() || (now < state.locksDeadline && r.canExpectLocks() && !r.hasAllLocks()) {
 		return false
 	}
 	for _, polka := range slices.Backward(r.height.polkas) {
@@ -110,6 +110,18 @@ func (r *proposerRole) tryPropose() bool {
 	state.hasChosen = true
 	r.emitEffect(BuildBlock{Round: r.round.number, DueAt: state.cutAt, EarliestAt: r.timer.pacer.tokenAt, LastDeferredDeadline: r.candidates.lastDeferredDeadline})
 	return true
+}
+
+func (r *proposerRole) recordVote(vote types.Statement) {
+	if vote.Type == types.Prevote && vote.Height == r.view.GetHeight() {
+		r.height.mayHaveLocks = true
+	}
+}
+
+// canExpectLocks is false if the earlier rounds seem to have had no proposal. A validator that has prevoted tells this node before it times
+// out. If a lock exists nevertheless, this round can fail, and its proposal makes the next proposer wait.
+func (r *proposerRole) canExpectLocks() bool {
+	return r.height.mayHaveLocks || len(r.height.polkas) > 0 || r.view.GetHeight() <= r.guard.fence.Height || r.isGrouped()
 }
 
 // hasAllLocks does not wait for a disconnected validator, which could not receive the proposal either.

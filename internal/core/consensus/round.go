@@ -35,7 +35,7 @@ func (r *roundRules) enterFirstRound() {
 
 // enterRound moves to a round that admission justifies (rules 1, 6 and 7).
 func (r *roundRules) enterRound(number types.Round, admission *types.SignedStatement) {
-	r.round = roundState{number: number, admission: admission, proposer: r.view.GetProposer(number)}
+	r.round = roundState{number: number, admission: admission, proposer: r.view.GetProposer(number), enteredAt: r.getNow()}
 	r.onRound()
 	r.guard.saveState(types.Hash{})
 	r.emitEffect(EnterRound{Position: r.getPosition(), DueAt: r.timer.dueAt, DroppedBlocks: r.candidates.dropOldCandidates()})
@@ -84,7 +84,7 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 		return
 	}
 	r.observeVerified(peer, proposal, r.view.Validators)
-	r.round.proposal, r.round.payloadHash = message, header.Payload.GetHash()
+	r.round.proposal, r.round.payloadHash, r.height.mayHaveLocks = message, header.Payload.GetHash(), true
 	r.relayProposal()
 	if r.height.commit == nil {
 		r.height.seenAt = r.getNow()

@@ -41,6 +41,7 @@ func TestProposerStopsWaitingForLocksOnceTheRoundTripFalls(t *testing.T) {
 	h := newFencedHarness(t)
 	h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.GetProposer(1) == h.self })
 	h.roundTrip = longRoundTrip
+	h.deliverPrevote()
 	h.certify(types.Statement{Type: types.Timeout, Height: h.view.GetHeight()})
 	h.roundTrip = 0
 	var effects []consensus.Effect

@@ -16,6 +16,7 @@ type timeoutRule struct {
 	reachability *reachabilityTracker
 	votes        *voteCollector
 	prober       *prober
+	complaints   *complaintCollector
 
 	// noQuorumTimeoutCount is the number of rounds of the height in which this node has timed out only because no quorum was left.
 	noQuorumTimeoutCount int
@@ -33,6 +34,10 @@ func (r *timeoutRule) tryTimeout() bool {
 			return false
 		}
 		r.noQuorumTimeoutCount++
+	}
+	// See proposerRole.canExpectLocks.
+	if prevote := r.votes.ownVotes[types.Prevote]; prevote != nil && !r.isGrouped() {
+		r.sendToPeer(r.getPeer(r.view.GetProposer(r.round.number+1)), &VoteMessage{Vote: prevote.vote})
 	}
 	r.votes.castVote(types.Statement{Type: types.Timeout, Height: r.view.GetHeight(), Round: r.round.number})
 	return true
@@ -66,16 +71,21 @@ func (r *timeoutRule) hasProposerFailed() bool {
 		// The prevote rule has run first, so a block in hand without a prevote was refused, unless the prevote is delayed.
 		return check != nil && !r.votes.hasVoted(types.Prevote) && !r.round.isPrevoteDelayed
 	}
+	// A proposer that leaves later has wasted its turn, so the round runs until the complaints.
+	if r.isFilteredRound() && r.getNow() > r.timer.getLeaveDeadline() && !r.complaints.isJudged {
+		return false
+	}
 	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
 	// would otherwise pass through rounds without end while no proposer is reachable.
 	return r.hasProposerLeft() && !r.view.Validators.IsQuorum(r.view.Validators.GetValidator(r.selfIndex).Power)
 }
 
-// hasProposerLeft reports whether the proposer has stopped, restarted or given up its round. Parts that were in flight
+// hasProposerLeft reports whether the proposer has stopped, restarted, fallen behind or given up its round. Parts that were in flight
 // still have the time of a proposal.
 func (r *timeoutRule) hasProposerLeft() bool {
 	proposer := r.round.proposer
-	return !r.reachability.isRunning(proposer) || r.round.abstainers.Contains(proposer) || r.votes.getTimedOut().Contains(proposer)
+	return !r.reachability.isRunning(proposer) || (r.isFilteredRound() && r.reachability.isLagging(proposer)) ||
+		r.round.abstainers.Contains(proposer) || r.votes.getTimedOut().Contains(proposer)
 }
 
 func (r *timeoutRule) handleAbstention(peer transport.PeerID, position Position) {

@@ -32,9 +32,10 @@ type roundTimer struct {
 	// take it to be due up to dueTolerance later.
 	dueAt, dueTolerance time.Duration
 	pacer               pacer
-	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
-	// It lengthens the timers, because under load validators finish a height further apart.
-	loadDelay time.Duration
+	// loadDelay is the part of the parent's decision time that load explains. It lengthens the timers, because under load
+	// validators finish a height further apart.
+	loadDelay            time.Duration
+	earlierDecisionTimes [2]time.Duration
 	// saturatedUntil is the end of the saturationPeriod of the last scheduling delay.
 	saturatedUntil  time.Duration
 	quorumRoundTrip time.Duration
@@ -74,12 +75,22 @@ func (t *roundTimer) scheduleBlock(isFirstHeight bool) {
 		t.dueAt = min(latestAt, max(earliestAt, t.pacer.tokenAt))
 	}
 	if t.loadDelay = 0; t.round.proposal != nil {
-		t.loadDelay = min(max(now-max(t.round.proposedAt, parentDueAt), 0), t.config.Timing.DecisionTimeout)
+		t.recordDecisionTime(min(max(now-max(t.round.proposedAt, parentDueAt)-2*t.quorumRoundTrip, 0), t.config.Timing.DecisionTimeout))
 		// A backdated parent must not shorten the next proposer's time.
 		latestAt = max(latestAt, min(now, t.round.proposedAt)+interval)
 	}
 	// The proposer and the other voters can measure a longer pace interval than this node.
 	t.dueTolerance = latestAt - t.dueAt + max(maxGossipInterval-interval, 0)
+}
+
+// recordDecisionTime sets loadDelay. decisionTime runs from the parent's proposal, or its due time if that was later, to its commit, less the
+// round trips of its two votes. A failed collector or a faulty proposer can slow one decision, so it counts only as far as this node
+// was busy, or the two decisions before it were as slow.
+func (t *roundTimer) recordDecisionTime(decisionTime time.Duration) {
+	if t.loadDelay = decisionTime; !t.isSaturated() {
+		t.loadDelay = min(decisionTime, max(t.checkTime.elapsed, slices.Min(t.earlierDecisionTimes[:])))
+	}
+	t.earlierDecisionTimes = [...]time.Duration{decisionTime, t.earlierDecisionTimes[0]}
 }
 
 // getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
@@ -145,6 +156,11 @@ func (t *roundTimer) getTimelyDeadline() time.Duration {
 		return t.timelyUntil + t.getCheckExtension()
 	}
 	return t.timelyUntil + t.getCheckExtension() + min(pullRoundTrips*t.roundTrip+transport.GetSlowStartTime(t.config.GetLateBytes(), t.roundTrip), maxPullRoundTrips*t.roundTrip)
+}
+
+// getLeaveDeadline returns until when the proposer can give up its round without a complaint. It can answer the entry into the round by then.
+func (t *roundTimer) getLeaveDeadline() time.Duration {
+	return max(t.dueAt+t.dueTolerance, t.round.enteredAt+t.getNetworkDelay()+t.config.Timing.ProposalTimeout/4)
 }
 
 // getNetworkDelay returns what distance and load add to one step of a round.

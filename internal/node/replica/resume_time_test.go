@@ -53,6 +53,8 @@ func TestCommitsResumeWithinFiveSecondsAfterElevenHungProposers(t *testing.T) {
 }
 
 func TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator(t *testing.T) {
-	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 49, 16))
+	if err := checkResumeTime(t, 49, 16); err != nil {
+		t.Error(err)
+	}
 	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 1, 0))
 }

@@ -250,6 +250,10 @@ func (a *adversary) handleMessage(recipient *node, peer transport.PeerID, payloa
 	case *consensus.PositionRequest:
 		// The lowest position lowers the fence most; an unproven high one might stall the recovery.
 		height := types.Height(1)
+		// Any other request is a probe, and a proposer that claims to lag would lose the turns that it needs for its attacks.
+		if asker := c.findNode(peer); asker.isRunning() && asker.replica.GetStatus().IsRecovered {
+			height = c.commits.tip + 1
+		}
 		if c.drawChance(a.strategy.overstatementRate) {
 			height = drawElement(c.Scheduler, c.commits.tip+2, 1<<40)
 		}

@@ -1,14 +1,12 @@
 package simulator
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -20,11 +18,7 @@ func TestProposerThatAbstainsAfterItsDueTimeIsDemoted(t *testing.T) {
 		for _, voter := range s.honest {
 			s.adversary.send(s.findProposer(s.view, 0), voter, &consensus.AbstentionMessage{Position: consensus.Position{Height: s.height}}, 0)
 		}
-		var violation error
-		if !s.isDemotedAfterTurn() {
-			violation = errors.New("the proposer abstained 200 ms after its due time, and is not demoted")
-		}
-		knownissue.ExpectFailure(t, "faulty-validator-delays-blocks", violation)
+		s.requireCondition(s.isDemotedAfterTurn(), "the proposer abstained 200 ms after its due time, and is not demoted")
 	})
 }
 
@@ -67,6 +61,6 @@ func TestProposerThatVanishedTwoHeightsEarlierDelaysNoBlock(t *testing.T) {
 		proposer.process.SetPaused(true)
 		s.awaitCommit(time.Minute, s.height+1, s.listOtherNodes(proposer)...)
 		violation := s.checkDelay(s.view.Parameters.GetBlockInterval()+200*time.Millisecond, "the height", func() bool { return s.commits.tip >= s.height+2 })
-		knownissue.ExpectFailure(t, "failed-validator-delays-receipts", violation)
+		s.requireCondition(violation == nil, "%v", violation)
 	})
 }

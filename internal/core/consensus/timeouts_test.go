@@ -1,19 +1,18 @@
 package consensus_test
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// checkTimeoutDelay returns an error if the machine waits longer than Timing.ProposalTimeout for a block that is due now.
-func (h *harness) checkTimeoutDelay() error {
+// requirePromptTimeout fails if the machine waits longer than Timing.ProposalTimeout for a block that is due now.
+func (h *harness) requirePromptTimeout() {
 	startTime, limit := h.now, consensus.NewDefaultTiming().ProposalTimeout
 	for !slices.Contains(h.tickAtDeadline(), "timeout") {
 		if h.now > startTime+time.Minute {
@@ -21,9 +20,8 @@ func (h *harness) checkTimeoutDelay() error {
 		}
 	}
 	if delay := h.now - startTime; delay > limit {
-		return fmt.Errorf("the round lasted %v, expected at most %v", delay, limit)
+		h.t.Errorf("the round lasted %v, expected at most %v", delay, limit)
 	}
-	return nil
 }
 
 func TestOneSlowDecisionOfAnEmptyBlockLengthensNoTimer(t *testing.T) {
@@ -40,12 +38,13 @@ func TestOneSlowDecisionOfAnEmptyBlockLengthensNoTimer(t *testing.T) {
 		h.machine.EnterHeight(h.view, &commit, nil)
 		h.machine.TakeEffects()
 	}
-	knownissue.ExpectFailure(t, "faulty-validator-delays-blocks", h.checkTimeoutDelay())
+	h.requirePromptTimeout()
 }
 
 func TestProposerThatIsManyHeightsBehindGetsNoMoreTime(t *testing.T) {
 	h := newFencedHarness(t)
 	h.commitBlocks(0, func() bool { return h.view.GetHeight() > 10 && h.view.GetProposer(0) != h.self })
-	h.deliver(h.view.GetProposer(0), &consensus.StatusMessage{Position: consensus.Position{Height: 1}})
-	knownissue.ExpectFailure(t, "failed-validator-delays-receipts", h.checkTimeoutDelay())
+	if sent := h.deliver(h.view.GetProposer(0), &consensus.StatusMessage{Position: consensus.Position{Height: 1}}); !strings.Contains(sent, "timeout") {
+		t.Errorf("sent %q, expected a timeout", sent)
+	}
 }
