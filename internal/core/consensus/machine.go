@@ -227,7 +227,7 @@ func (m *Machine) GetDeadline() (time.Duration, bool) {
 		deadline = min(deadline, m.timer.pacer.tokenAt)
 	}
 	if m.votes.canTimeOut() {
-		deadline = min(deadline, m.timeouts.getRoundDeadline())
+		deadline = min(deadline, m.timeouts.getRoundDeadline(), m.timeouts.getNoQuorumDeadline())
 	}
 	return deadline, deadline != never
 }

@@ -30,7 +30,7 @@ func (r *timeoutRule) tryTimeout() bool {
 		return false
 	}
 	if r.getNow() < r.getRoundDeadline() && r.guard.canVote() && !r.hasProposerFailed() {
-		if r.isQuorumLeft() {
+		if r.getNow() < r.getNoQuorumDeadline() {
 			return false
 		}
 		r.noQuorumTimeoutCount++
@@ -56,9 +56,24 @@ func (r *timeoutRule) getRoundDeadline() time.Duration {
 	case r.isFilteredRound() && r.votes.hasVoted(types.Prevote) && r.findPolka(round.number) == nil && r.height.commit == nil:
 		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
 		// deadline leaves a timely prevote one retry, and a late one a step.
-		return max(proposalDeadline, round.prevotedAt+r.timer.getNetworkDelay()+r.timer.loadDelay/2) + r.config.Timing.RetryDelay/2
+		return max(proposalDeadline, round.prevotedAt+r.timer.getNetworkDelay()+max(r.timer.loadDelay/2, r.timer.getCheckExtension())) + r.config.Timing.RetryDelay/2
 	default:
 		return decisionDeadline
+	}
+}
+
+// getNoQuorumDeadline returns when this node follows the timeouts of others, or never. Those may only have finished a large block
+// sooner, and their votes still count. So it first ends its own check, and leaves the slower validators as much time again.
+func (r *timeoutRule) getNoQuorumDeadline() time.Duration {
+	switch {
+	case r.isQuorumLeft():
+		return never
+	case r.votes.hasVoted(types.Prevote):
+		return r.round.prevotedAt + r.timer.getCheckExtension()
+	case r.timer.checkTime.isRunning && r.candidates.hasProposedBlock():
+		return never
+	default:
+		return 0
 	}
 }
 

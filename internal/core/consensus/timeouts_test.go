@@ -48,3 +48,24 @@ func TestProposerThatIsManyHeightsBehindGetsNoMoreTime(t *testing.T) {
 		t.Errorf("sent %q, expected a timeout", sent)
 	}
 }
+
+func TestValidatorFollowsTheTimeoutsOfOthersOnlyAfterAsLongAsItsOwnCheck(t *testing.T) {
+	const checkTime = 300 * time.Millisecond
+	h := newHarness(t)
+	h.machine.HandleChecking(true)
+	h.now += checkTime
+	h.machine.HandleChecking(false)
+	h.propose(h.newBlock(1, 2), 2)
+	expectedAt := h.now + checkTime
+	var sent []string
+	for _, key := range h.getOthers()[:4] {
+		timeout := chaintest.SignStatement(h.view, types.Statement{Type: types.Timeout, Height: 1, Round: 2}, key)
+		sent = append(sent, strings.Split(h.deliver(int(key), &consensus.VoteMessage{Vote: timeout}), ", ")...)
+	}
+	for !slices.Contains(sent, "timeout") {
+		sent = h.tickAtDeadline()
+	}
+	if h.now != expectedAt {
+		t.Errorf("timed out at %v, expected %v", h.now, expectedAt)
+	}
+}
