@@ -38,7 +38,8 @@ func serveExtension(t *testing.T, alteration alterationKind) (isConfirmed bool) 
 	}
 	s.adversary.serveHistory(s.adversary.forgeHistory(victim.view, plan))
 	s.awaitCommit(time.Minute, plan.snapshotHeight, victim)
-	for range 5 {
+	// The adversary leaves random requests unanswered, so the backfill can take most of this time.
+	for range 30 {
 		s.runFor(2 * time.Second)
 		for height := tip; height <= plan.snapshotHeight; height++ {
 			s.deliver(&consensus.ConfirmRequest{Height: height}, victim)
