@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -13,6 +14,8 @@ const (
 	// many of the recent size would exceed maxCatchUpBytes.
 	maxCatchUpWindow = 16
 	maxCatchUpBytes  = 32 << 20
+	// initialCatchUpWindow applies until the node has seen the size of a block.
+	initialCatchUpWindow = 2
 	// maxUncheckedResultsBytes of results delay nothing, and a certified block can show a fork whatever they hold.
 	maxUncheckedResultsBytes = 4 << 10
 	// A node that is at most maxStreamedLag heights behind has been streamed their slices. If it lacks
@@ -30,10 +33,14 @@ type catchUp struct {
 	isSuspended func() bool
 
 	slots map[types.Height]*blockSlot
+	// relayed holds the valid downloads of large blocks around the tip, and relayWaits the time that each parent has cost.
+	relayed    map[types.Height]*download
+	relayWaits map[transport.PeerID]time.Duration
 	// clearedHeight is the height up to which slots were removed.
 	clearedHeight    types.Height
 	recentBlockBytes int64
 	isApplying       bool
+	pauseEndTime     time.Duration
 	// failureCount counts the failed downloads of the block after the current tip.
 	failureCount int
 	// hasRefusedBlock says that a certified block did not follow this node's chain. That rules out state
@@ -75,6 +82,9 @@ func (c *catchUp) advanceCatchUp() {
 	}
 	c.advanceSecondSource(c.slots[tip+1])
 	window := min(maxCatchUpWindow-c.windowReduction, 2+maxCatchUpBytes/(1+c.recentBlockBytes))
+	if c.recentBlockBytes == 0 {
+		window = min(window, initialCatchUpWindow)
+	}
 	if view.IsLeavingProtocol1() {
 		window = max(window, 2)
 	}
@@ -82,7 +92,14 @@ func (c *catchUp) advanceCatchUp() {
 		if c.slots[height] != nil {
 			continue
 		}
-		source := c.selectBlockSource(height)
+		relay := c.findRelay(height)
+		if relay != nil && !relay.canDownload() {
+			continue
+		}
+		source := relay
+		if relay == nil {
+			source = c.selectBlockSource(height)
+		}
 		if source == nil {
 			return
 		}
@@ -91,7 +108,7 @@ func (c *catchUp) advanceCatchUp() {
 			maxBytes = largestBlockObjectBytes
 		}
 		c.fetchBlock(source, height, maxBytes)
-		if height == tip+1 {
+		if c.slots[height].download.isRelay = relay != nil; height == tip+1 {
 			c.advanceSecondSource(c.slots[height])
 		}
 	}
@@ -116,7 +133,7 @@ func (c *catchUp) waitForConsensus(tip types.Height) bool {
 func (c *catchUp) selectBlockSource(height types.Height) *peer {
 	now := c.config.Loop.GetMonotonicTime()
 	isReliable := func(candidate *peer) bool {
-		return candidate.claimedTip >= height && (candidate.failureCount == 0 || now > candidate.backoffEnd+probationTime)
+		return candidate.claimedTip >= height && candidate.isReliable(now)
 	}
 	hasReliable := c.peers.selectPeer(isReliable) != nil
 	return c.peers.selectPeer(func(candidate *peer) bool {
@@ -136,6 +153,7 @@ func (c *catchUp) clearSlots(tip types.Height) {
 		}
 	}
 	c.clearedHeight, c.failureCount = tip, 0
+	c.forgetRelayedBlocks(tip)
 }
 
 func (c *catchUp) fetchBlock(source *peer, height types.Height, maxBytes int64) {
@@ -152,7 +170,11 @@ func (c *catchUp) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (
 		}
 		return err
 	}, func(isValid bool) {
-		started.chunks = nil
+		if isValid && len(started.chunks) > 1 && slot.height > c.clearedHeight && c.relayed[slot.height] == nil {
+			c.relayed[slot.height] = started
+		} else {
+			started.chunks = nil
+		}
 		switch {
 		case c.slots[slot.height] != slot || slot.proven != nil:
 		case isValid:
@@ -162,6 +184,8 @@ func (c *catchUp) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (
 		case started != slot.download: // A replaced second source.
 		case slot.second != nil:
 			slot.download, slot.second = slot.second, nil
+		case started.isPending:
+			c.waitForRelay(slot)
 		default:
 			c.discardSlot(slot.height)
 		}
@@ -175,7 +199,7 @@ func (c *catchUp) acceptBlock(slot *blockSlot, valid *download, proven *provenBl
 	c.downloads.abandonDownload(slot.download)
 	c.downloads.stopDownload(slot.second)
 	slot.download, slot.second, slot.proven = valid, nil, proven
-	c.recentBlockBytes, c.recentDownloadTime = valid.objectBytes, c.config.Loop.GetMonotonicTime()-valid.startTime
+	c.recentBlockBytes, c.recentDownloadTime = max(valid.objectBytes, c.recentBlockBytes/2), c.config.Loop.GetMonotonicTime()-valid.startTime
 	if c.slowBlockCount++; c.recentDownloadTime < responseTimeout+valid.getSlowStartTime() || c.slowBlockCount >= maxCatchUpWindow-c.windowReduction {
 		c.windowReduction, c.slowBlockCount = max(c.windowReduction-1, 0), 0
 	}
@@ -189,12 +213,17 @@ func (c *catchUp) discardSlot(height types.Height) {
 }
 
 func (c *catchUp) applyNextBlock(ownContext *types.Context) {
-	slot := c.slots[ownContext.Height]
-	if slot == nil || slot.proven == nil || c.isApplying {
+	slot, now := c.slots[ownContext.Height], c.config.Loop.GetMonotonicTime()
+	if slot == nil || slot.proven == nil || c.isApplying || now < c.pauseEndTime {
 		return
 	}
 	c.isApplying = true
-	finish := func(err error) { c.config.Loop.Post(func() { c.finishBlock(slot, err) }) }
+	finish := func(err error) {
+		c.config.Loop.Post(func() {
+			c.pauseExecution(c.config.Loop.GetMonotonicTime() - now)
+			c.finishBlock(slot, err)
+		})
+	}
 	if err := slot.proven.checkValidatorSet(ownContext); err != nil {
 		finish(err)
 		return
@@ -210,6 +239,7 @@ func (c *catchUp) finishBlock(slot *blockSlot, err error) {
 		// halted. Another source may hold this node's branch.
 		c.peers.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
 		delete(c.slots, height)
+		delete(c.relayed, height)
 		c.hasRefusedBlock = true
 		if commit := &slot.proven.commit; commit.Header.Context != c.config.GetView().Context {
 			c.forks.reportPeerCommit(&commit.Header, commit.Certificate)

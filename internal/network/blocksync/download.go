@@ -61,6 +61,8 @@ type download struct {
 	cancelTimer   func()
 	// duration is set when a background download has succeeded.
 	duration time.Duration
+	// A source that isRelay serves its other children too. isPending says that it does not have the block yet.
+	isRelay, isPending bool
 }
 
 // startDownload fetches an object of at most maxBytes. Unless the download is stopped, done is called
@@ -102,7 +104,7 @@ func (d *download) getSlowStartTime() time.Duration {
 }
 
 func (d *download) scaleTimeout(timeout time.Duration) time.Duration {
-	if d.id&backgroundIDBit != 0 {
+	if d.id&backgroundIDBit != 0 || d.isRelay {
 		timeout <<= backgroundTimeoutDoublings
 	}
 	return timeout << d.allowance.timeoutCount
@@ -182,6 +184,8 @@ func (d *downloader) handleChunk(sender *peer, chunk *chunkResponse) {
 func (d *download) checkChunk(chunk *chunkResponse) error {
 	expectedBytes := min(chunkBytes, chunk.objectBytes-int64(chunk.chunkIndex)*chunkBytes)
 	switch {
+	case chunk.objectBytes == 0 && slices.Equal(chunk.data, []byte{pendingMarker}):
+		return errPending
 	case chunk.objectBytes == 0, d.objectBytes != 0 && chunk.objectBytes != d.objectBytes:
 		// An honest source's block object grows when the confirm certificate arrives.
 		return errUnavailable
@@ -230,10 +234,10 @@ func (d *downloader) isActive(started *download) bool {
 
 // fetchVerified downloads an object and runs verifyObject on it off the loop. It records a failure of
 // either against the source, and then calls done on the loop with whether both succeeded.
-func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
+func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) (started *download) {
 	return d.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
 		finish := func() {
-			if err != nil {
+			if started.isPending = started.isRelay && errors.Is(err, errPending); err != nil && !started.isPending {
 				d.reportFailure(source, key, err)
 			}
 			done(err == nil)

@@ -16,6 +16,8 @@ const (
 	chunkBytes = 256 << 10
 	// backgroundIDBit is set in the id of a download that needs only the spare capacity of its source.
 	backgroundIDBit = 1 << 31
+	// pendingMarker is the only data byte of an unavailable block that the sender expects to have soon.
+	pendingMarker = 1
 )
 
 type messageType uint8

@@ -36,6 +36,7 @@ var (
 	errTimeout     = errors.New("peer sent too slowly")
 	errUnavailable = errors.New("peer does not have the object")
 	errTooLarge    = fmt.Errorf("%w within the size limit", errUnavailable)
+	errPending     = fmt.Errorf("%w yet", errUnavailable)
 )
 
 // peer is what is known about one remote node, as a source and as a client.
@@ -76,6 +77,10 @@ type peer struct {
 	archiveQueue  requestQueue
 	byteBudget    ratelimit.Bucket
 	messageBudget ratelimit.Bucket
+}
+
+func (p *peer) isReliable(now time.Duration) bool {
+	return p.failureCount == 0 || now > p.backoffEnd+probationTime
 }
 
 // peerTable lists peers in the order of first contact, which keeps selection deterministic.

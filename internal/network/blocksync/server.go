@@ -19,6 +19,8 @@ const (
 	serveBurst = 100 * time.Millisecond
 	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
 	minRequestBytes = 64 << 10
+	// minCatchUpBytesPerSecond applies without spare capacity. It is above the rate at which a download times out.
+	minCatchUpBytesPerSecond = 2 * minBytesPerSecond
 	// The object cache holds encoded blocks between the requests for their chunks.
 	maxCachedObjects = 16
 	maxCachedBytes   = 32 << 20
@@ -27,6 +29,7 @@ const (
 // server answers the status and chunk requests of peers, within the serving budgets.
 type server struct {
 	*services
+	catchUp     *catchUp
 	history     *historySync
 	leases      snapshotLeases
 	subscribers subscriberList
@@ -35,7 +38,9 @@ type server struct {
 	totalBudget   ratelimit.Bucket
 	// backgroundBudget is also spent by other requests, so that background ones get only the remainder.
 	backgroundBudget ratelimit.Bucket
-	cache            objectCache
+	// catchUpBudget is spent by snapshots and by the blocks that are not among the latest.
+	catchUpBudget ratelimit.Bucket
+	cache         objectCache
 	// status is the response for the current tip.
 	status *statusResponse
 }
@@ -113,15 +118,19 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 	}
 	request := queue.requests[0]
 	queue.requests = slices.Delete(queue.requests, 0, 1)
-	var response *chunkResponse
+	response := s.catchUp.answerFromDownloads(request)
 	var readBytes int64
 	var retained *vfs.Reader
 	if request.key.kind == snapshotObject {
 		retained = s.leases.retainSnapshot(client.id, types.Height(request.key.index))
 	}
-	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request, retained) }, func() {
+	s.config.Loop.RunInBackground(func() {
+		if response == nil {
+			response, readBytes = s.readChunk(request, retained)
+		}
+	}, func() {
 		s.peers.sendMessage(client, response)
-		if delay := s.spendBudgets(client, request, max(readBytes, minRequestBytes)); delay > 0 {
+		if delay := s.spendBudgets(client, request, max(readBytes, int64(len(response.data)), minRequestBytes), response.objectBytes); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })
 		} else {
 			s.serveNextRequest(client, queue)
@@ -130,7 +139,7 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 }
 
 // spendBudgets charges byteCount for request, and returns the delay of the next request in its queue.
-func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount int64) time.Duration {
+func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount, objectBytes int64) time.Duration {
 	now := s.config.Loop.GetMonotonicTime()
 	if request.isBackground() {
 		s.backgroundBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.getBackgroundRate(s.config.ServedBackgroundBytesPerSecond)))
@@ -139,7 +148,29 @@ func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount int
 	s.backgroundBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.ServedBackgroundBytesPerSecond))
 	client.byteBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.PeerBytesPerSecond))
 	s.totalBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.TotalBytesPerSecond))
-	return max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst))
+	delay := max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst))
+	if rate := s.getCatchUpRate(request.key, objectBytes); rate > 0 {
+		s.catchUpBudget.Spend(now, ratelimit.GetCost(byteCount, rate))
+		delay = max(delay, s.catchUpBudget.GetDelay(now, serveBurst))
+	}
+	return delay
+}
+
+// getCatchUpRate returns the bytes a second that this node can spare for a large object of a node that is far behind, or 0 for any
+// other object. A node that is behind itself has no more urgent use for its links.
+func (s *server) getCatchUpRate(key objectKey, objectBytes int64) int64 {
+	tip := s.local.getTip()
+	if objectBytes <= chunkBytes || s.local.getTarget() > tip+maxStreamedLag {
+		return 0
+	}
+	rate := max(s.config.getBackgroundRate(s.config.TotalBytesPerSecond), minCatchUpBytesPerSecond)
+	switch {
+	case key.kind == snapshotObject:
+		return rate
+	case key.kind == blockObject && types.Height(key.index)+maxStreamedLag < tip:
+		return max(rate, int64(minBlocksPerInterval*float64(objectBytes)/s.config.GetView().Parameters.GetBlockInterval().Seconds()))
+	}
+	return 0
 }
 
 // readChunk returns the response to request, and the number of bytes to charge for it, which includes

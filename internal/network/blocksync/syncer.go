@@ -84,6 +84,8 @@ type Config struct {
 	GetAvailableDiskBytes func() uint64
 	// GetSpareShare, if set, returns the part of the background rates, from 0 to 1, that the node can afford.
 	GetSpareShare func() float64
+	// GetParent, if set, returns this node's parent in the relay tree that carries the block of height, or the zero PeerID.
+	GetParent func(height types.Height) transport.PeerID
 	// GetPrunableHeight, if set, returns the height up to which the store will be pruned once the archive has been verified.
 	GetPrunableHeight func() types.Height
 
@@ -152,13 +154,16 @@ func newComponents(shared *services) *Syncer {
 	s.fetcher = &backgroundFetcher{services: shared, durations: map[objectKind][]time.Duration{}}
 	s.backfill = &backfill{services: shared, fetcher: s.fetcher, slots: map[types.Height]*backfillSlot{}}
 	s.history = &historySync{services: shared, fetcher: s.fetcher, tree: historytree.New(s.config.Store.GetSideFile(historyTreeFileName))}
-	s.catchUp = &catchUp{services: shared, forks: s.forks, subscription: s.subscription, slots: map[types.Height]*blockSlot{}}
+	s.catchUp = &catchUp{
+		services: shared, forks: s.forks, subscription: s.subscription, slots: map[types.Height]*blockSlot{},
+		relayed: map[types.Height]*download{}, relayWaits: map[transport.PeerID]time.Duration{},
+	}
 	s.stateSync = &stateSync{services: shared, catchUp: s.catchUp, history: s.history, forks: s.forks}
 	s.discovery = &tipDiscovery{services: shared, forks: s.forks, stateSync: s.stateSync}
 	s.epochs = &epochSync{services: shared, discovery: s.discovery, stateSync: s.stateSync, forks: s.forks}
 	s.barrier = &readBarrier{services: shared, discovery: s.discovery}
 	s.server = &server{
-		services: shared, history: s.history, subscribers: subscriberList{config: s.config},
+		services: shared, catchUp: s.catchUp, history: s.history, subscribers: subscriberList{config: s.config},
 		leases: snapshotLeases{config: s.config, byClient: map[transport.PeerID]*snapshotLease{}},
 	}
 	s.catchUp.isSuspended, s.downloads.onTimeout = s.stateSync.isCatchUpSuspended, s.catchUp.handleTimeout
@@ -234,6 +239,11 @@ func (s *Syncer) HandleCommit() {
 		s.history.extendHistory(historyBatchHeights)
 		s.advanceSync()
 	})
+}
+
+// RecordBlockSize lets a catch-up that follows the committed block expect blocks of its size.
+func (s *Syncer) RecordBlockSize(committed *types.Block) {
+	s.config.Loop.Post(func() { s.catchUp.recordBlockSize(committed) })
 }
 
 // GetTarget returns the highest height that a peer has proved to be committed, or 0.

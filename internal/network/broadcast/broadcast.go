@@ -177,8 +177,8 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 
 func (s *Service) handleRecords(peer transport.PeerID, received *message) (err error) {
 	if s.view != nil {
-		if received.isSlow && s.isParent(peer, received.tree) {
-			s.markTreeSlow(received.tree)
+		if received.tree != noTree {
+			s.recordTreeMessage(peer, received)
 		}
 		s.handleBundles(peer, received.tree, received.bundles, true)
 		s.handleBundles(peer, received.tree, received.unverifiedBundles, false)

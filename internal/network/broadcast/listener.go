@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"time"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -15,6 +17,8 @@ type Listener interface {
 	HandleStreamedSlice(height types.Height, round types.Round, hash types.Hash, keys []Key)
 	// HandleCommittedKeys receives the keys of each committed slice.
 	HandleCommittedKeys(keys []Key)
+	// GetBusyTime returns the time that this node spent on checks in the last committed height.
+	GetBusyTime() time.Duration
 }
 
 // SetListener must precede the first SetView.
@@ -25,4 +29,5 @@ type nullListener struct{}
 func (nullListener) HandlePooledBundles(transport.PeerID, []Bundle)                   {}
 func (nullListener) HandleOfferedBundles(transport.PeerID, []Bundle)                  {}
 func (nullListener) HandleStreamedSlice(types.Height, types.Round, types.Hash, []Key) {}
+func (nullListener) GetBusyTime() time.Duration                                       { return 0 }
 func (nullListener) HandleCommittedKeys([]Key)                                        {}

@@ -278,7 +278,8 @@ func (s *Service) getRetryDelay(state *pull, holder transport.PeerID) time.Durat
 	return state.retryDelay
 }
 
-// selectTarget takes the distinct parents of the other trees in turn. A root has no nearer source than holder.
+// selectTarget takes the distinct parents of the other trees in turn. A root has no nearer source than holder. So if the root
+// of tree is silent, that of the next tree fetches one copy for the whole site.
 func (s *Service) selectTarget(state *pull, tree overlay.Tree, holder transport.PeerID) transport.PeerID {
 	topology := s.config.Overlay.GetTopology()
 	if state.asksSourceFirst || state.attemptCount >= treeAttemptCount || topology.RootTrees.Contains(tree) {
@@ -286,7 +287,9 @@ func (s *Service) selectTarget(state *pull, tree overlay.Tree, holder transport.
 	}
 	parents := append(make([]transport.PeerID, 0, overlay.TreeCount), topology.Parents[tree])
 	for offset := 1; offset < overlay.TreeCount; offset++ {
-		if parent := topology.Parents[tree.Add(offset)]; parent != (transport.PeerID{}) && !slices.Contains(parents, parent) {
+		if parent := topology.Parents[tree.Add(offset)]; topology.RootTrees.Contains(tree.Add(offset)) && offset == state.attemptCount+1 {
+			return holder
+		} else if parent != (transport.PeerID{}) && !slices.Contains(parents, parent) {
 			if parents = append(parents, parent); len(parents) == state.attemptCount+2 {
 				return parent
 			}

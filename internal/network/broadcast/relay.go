@@ -29,9 +29,12 @@ type treeState struct {
 	// isDue says that the outbox leaves at the end of the current task. Otherwise cancelFlush is set if it is not empty.
 	isDue       bool
 	cancelFlush func()
-	// lastParent is the latest parent that has sent a message.
-	lastParent transport.PeerID
-	suspicion  *suspicion
+	// lastParent is the latest parent that has sent a bundle, and lastMessageTime when a parent last sent anything.
+	lastParent      transport.PeerID
+	lastMessageTime time.Duration
+	// silentParent is the last parent that was avoided, until it sends a message.
+	silentParent transport.PeerID
+	suspicion    *suspicion
 	// invalidSource is the last parent below the root that has sent an invalid bundle, which this node found at invalidTime.
 	invalidSource transport.PeerID
 	invalidTime   time.Duration

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 )
@@ -11,6 +12,9 @@ import (
 const (
 	// minParentDelay is the time that a parent has after a commit, beyond its own pull, to send a bundle of the block.
 	minParentDelay = 250 * time.Millisecond
+	// A parent that has sent anything within silenceTime gets busyTimeFactor times this node's own check time in addition.
+	silenceTime    = 750 * time.Millisecond
+	busyTimeFactor = 2
 	// minParentAge excuses a new parent, which may have relayed a bundle before this node was its child.
 	minParentAge = 500 * time.Millisecond
 	// Only a root verifies what it relays. Another parent has invalidGraceIntervals to find an invalid bundle too. For
@@ -29,6 +33,19 @@ type suspicion struct {
 func (t *treeState) clearSuspicion(key Key) {
 	if t.suspicion != nil && t.suspicion.key == key {
 		t.suspicion.isCleared = true
+	}
+}
+
+func (s *Service) recordTreeMessage(peer transport.PeerID, received *message) {
+	state := &s.trees[received.tree]
+	if peer == state.silentParent {
+		state.silentParent = transport.PeerID{}
+		s.config.Overlay.ReportRelaying(peer)
+	}
+	if s.isParent(peer, received.tree) {
+		if state.lastMessageTime = s.getNow(); received.isSlow {
+			s.markTreeSlow(received.tree)
+		}
 	}
 }
 
@@ -54,16 +71,31 @@ func (s *Service) auditParents(keys []Key) {
 			held.arrivalTime >= topology.ParentTimes[tree]+minParentAge {
 			state.suspicion = &suspicion{parent: parent, key: key}
 			roundTrip, _ := s.config.Network.GetRoundTrip(s.proposer)
-			s.config.Loop.PostAfter(s.getParentDelay()+2*roundTrip, func() { s.judgeParent(tree) })
+			s.config.Loop.PostAfter(s.getParentDelay()+2*roundTrip, func() {
+				// Leaving a parent that is merely as busy as this node adds roots, and so load.
+				if extension := min(busyTimeFactor*s.listener.GetBusyTime(), limits.SlowLinkPeriod); extension > 0 && !s.isParentSilent(tree) {
+					s.config.Loop.PostAfter(extension, func() { s.judgeParent(tree) })
+				} else {
+					s.judgeParent(tree)
+				}
+			})
 		}
 	}
+}
+
+func (s *Service) isParentSilent(tree overlay.Tree) bool {
+	return s.getNow() >= s.trees[tree].lastMessageTime+silenceTime
 }
 
 func (s *Service) judgeParent(tree overlay.Tree) {
 	suspected := s.trees[tree].suspicion
 	s.trees[tree].suspicion = nil
 	if !suspected.isCleared && s.config.Overlay.GetTopology().Parents[tree] == suspected.parent {
-		s.config.Overlay.AvoidParent(suspected.parent)
+		if s.config.Overlay.AvoidParent(suspected.parent); s.isParentSilent(tree) {
+			s.trees[tree].silentParent = suspected.parent
+		} else {
+			s.config.Overlay.ReportRelaying(suspected.parent)
+		}
 	}
 }
 

@@ -95,6 +95,13 @@ func (m *Mempool) getBudget() types.Work {
 	return budget
 }
 
+// GetBusyTime implements broadcast.Listener.
+func (m *Mempool) GetBusyTime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.meter.lastBusyTime
+}
+
 // HandleChecking reports that this node has started or stopped checking slices. The calls alternate.
 func (m *Mempool) HandleChecking(isChecking bool) {
 	m.mutex.Lock()

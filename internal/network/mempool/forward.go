@@ -27,6 +27,8 @@ type forwarder struct {
 	nextPassTime                  time.Duration
 	// echoTime is the smoothed time that a bundle takes to come back down its tree.
 	echoTime time.Duration
+	// lossTimes holds when a bundle last timed out in each tree.
+	lossTimes [overlay.TreeCount]time.Duration
 	// directBudget limits the copies for proposers while the links are slow.
 	directBudget ratelimit.Bucket
 }
@@ -89,7 +91,7 @@ func (m *Mempool) SubmitBundle(bundle *types.Bundle) error {
 	queue.byteCount += len(bundle.Bytes)
 	m.forwarder.byteCount += len(bundle.Bytes)
 	m.statistics.SubmittedBundles++
-	m.queueAttempt(stored)
+	m.queueAttempt(stored, key.GetTree())
 	m.scheduleRetries()
 	return nil
 }
@@ -126,11 +128,11 @@ func (s *submission) setFlightBytes(byteCount int) {
 	s.queue.inFlightBytes, s.flightBytes = s.queue.inFlightBytes+byteCount-s.flightBytes, byteCount
 }
 
-// queueAttempt makes pending wait for the links of its next tree.
-func (m *Mempool) queueAttempt(pending *entry) {
+// queueAttempt makes pending wait for the links of tree.
+func (m *Mempool) queueAttempt(pending *entry, tree overlay.Tree) {
 	state := pending.submission
 	state.setFlightBytes(0)
-	state.queue.unsent[pending.key.GetTree().Add(state.attemptCount)].pushBack(pending, &state.stateLink)
+	state.queue.unsent[tree].pushBack(pending, &state.stateLink)
 	m.scheduleForwarding()
 }
 

@@ -159,7 +159,7 @@ func (i *inbox) removeItem(removed *item) {
 }
 
 // takeItems removes about targetBytes from the lanes that isSelected selects, turnBytes of each source in turn.
-func (i *inbox) takeItems(targetBytes int, isSelected func(*lane) bool) (items []*item) {
+func (i *inbox) takeItems(targetBytes int, isSelected func(*lane) bool, onTaken func(*item)) (items []*item) {
 	// A full rotation in which no source has a selected lane ends the search.
 	for takenBytes, idleCount := 0, 0; takenBytes < targetBytes && idleCount < i.active.elements.Len(); {
 		sender := i.active.getFront()
@@ -174,6 +174,7 @@ func (i *inbox) takeItems(targetBytes int, isSelected func(*lane) bool) (items [
 			sender.lanes.pushBack(owner, &owner.link)
 			taken := owner.items.getFront()
 			i.removeItem(taken)
+			onTaken(taken)
 			items, takenBytes, sender.debtBytes = append(items, taken), takenBytes+len(taken.Bytes), sender.debtBytes+len(taken.Bytes)
 		}
 		sender.debtBytes = max(sender.debtBytes-turnBytes, 0)

@@ -87,6 +87,7 @@ type Mempool struct {
 	forwarder  forwarder
 	pacer      pacer
 	draft      draft
+	pulls      pullBudget
 	meter      capacityMeter
 	audit      audit
 	statistics Statistics
@@ -95,6 +96,7 @@ type Mempool struct {
 // New returns an empty Mempool that listens to config.Broadcast.
 func New(config Config) *Mempool {
 	m := &Mempool{config: config, view: config.View, proposers: listProposers(config.View, 0), store: newStore(), inbox: newInbox(), audit: newAudit()}
+	m.resetPullBudget(0)
 	config.Broadcast.SetListener(m)
 	return m
 }
@@ -141,6 +143,7 @@ func (m *Mempool) EnterRound(view *schedule.View, round types.Round, dueAt time.
 	isNewHeight := view.GetHeight() != m.view.GetHeight()
 	m.view, m.round, m.proposers = view, round, listProposers(view, round)
 	m.resetDraft()
+	m.resetPullBudget(dueAt)
 	if isNewHeight {
 		m.removeObsoleteEntries()
 		m.removeObsoleteItems()

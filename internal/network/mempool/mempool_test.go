@@ -185,7 +185,7 @@ func TestBacklogsOfOtherPeersAndFirmsDelayABundleByOneJob(t *testing.T) {
 	expected := encodeBundles(newBundles(2, 0, 0, 2, 1)...)
 	node.pushItem(node.getSource(transport.PeerID{}, poolSource), noTree, expected[0])
 	node.pushItem(node.getSource(transport.PeerID{peerCount}, entrySource), noTree, expected[1])
-	items := node.inbox.takeItems(jobBytes, func(*lane) bool { return true })
+	items := node.inbox.takeItems(jobBytes, func(*lane) bool { return true }, func(*item) {})
 	for index, bundle := range expected {
 		if !slices.ContainsFunc(items, func(taken *item) bool { return taken.Key == bundle.Key }) {
 			t.Errorf("the first job lacks bundle %d", index)

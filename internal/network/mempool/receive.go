@@ -106,7 +106,7 @@ func (m *Mempool) startVerification() {
 		if isSelected == nil {
 			return
 		}
-		items := m.inbox.takeItems(m.getJobBytes(), isSelected)
+		items := m.inbox.takeItems(m.getJobBytes(), isSelected, m.chargePull)
 		if len(items) == 0 {
 			return
 		}
@@ -134,8 +134,10 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 			return false
 		case candidate.tree != noTree:
 			return !blockedTrees.Contains(candidate.tree) && m.store.relayed.hasSpace(candidate.origin, relayWindow)
+		case proposerIndex < 0 || (candidate.isDirect() && !m.hasTimeForPull(candidate)):
+			return false
 		default:
-			return proposerIndex >= 0 && (candidate.source.kind == offerSource || m.store.unvisited.hasSpace(candidate.origin, lookahead))
+			return candidate.source.kind == offerSource || m.store.unvisited.hasSpace(candidate.origin, lookahead)
 		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// A share can save maxRetryBytes for retries. Without savings it sends one bundle again, and doubles its timeout up to maxBackoffCount times.
 	maxRetryBytes   = 1 << 20
 	maxBackoffCount = 4
+	// silentTreePeriod exceeds the time in which validators leave a silent parent.
+	silentTreePeriod = 2 * time.Second
 	// The oldest maxOverdueBytes of a share are sent to the proposers directly, if they are overdue.
 	maxOverdueBytes = 64 << 10
 	// While the links are slow, a node sends proposers directBytesPerSecond, in bursts of directBurst and one bundle.
@@ -104,8 +106,19 @@ func (m *Mempool) retryLostBundles(queue *submissionQueue) {
 			queue.probeTime, queue.backoffCount = now+timeout<<queue.backoffCount, min(queue.backoffCount+1, maxBackoffCount)
 		}
 		queue.retryBytes = max(queue.retryBytes-len(lost.Bytes), 0)
-		m.queueAttempt(lost)
+		m.forwarder.lossTimes[lost.submission.tree] = now
+		m.queueAttempt(lost, m.selectRetryTree(lost.submission.tree))
 	}
+}
+
+// selectRetryTree returns the first tree after lostTree that has lost no bundle for silentTreePeriod, or else the next one.
+func (m *Mempool) selectRetryTree(lostTree overlay.Tree) overlay.Tree {
+	for offset := 1; offset < overlay.TreeCount; offset++ {
+		if lossTime := m.forwarder.lossTimes[lostTree.Add(offset)]; lossTime == 0 || m.getNow() >= lossTime+silentTreePeriod {
+			return lostTree.Add(offset)
+		}
+	}
+	return lostTree.Add(1)
 }
 
 // resendExpiredBundles sends the bundles again that the pools have forgotten. A root may have entered a height later than this node.
@@ -120,7 +133,7 @@ func (m *Mempool) resendExpiredBundles() {
 				m.store.relayed.removeEntry(pending)
 			}
 			state.echo, state.attemptCount, state.proposers, pending.relayedTrees = timestamp{}, 0, nil, 0
-			m.queueAttempt(pending)
+			m.queueAttempt(pending, pending.key.GetTree())
 		}
 	}
 }
@@ -128,16 +141,18 @@ func (m *Mempool) resendExpiredBundles() {
 // sendOverdueBundles sends each coming proposer the overdue bundles once. An echo does not prevent that, because a faulty
 // root can send it to the entry node alone.
 func (m *Mempool) sendOverdueBundles() {
-	overdue := m.listOverdueSubmissions()
+	overdue, overtaken := m.listOverdueSubmissions()
 	if len(overdue) == 0 {
 		return
 	}
 	for _, proposer := range m.proposers {
+		candidates := slices.Concat(overdue, overtaken)
+		overtaken = nil // The roots at another proposer's site may have them.
 		if proposer != m.config.Self && !m.isLinkTimely(proposer) {
 			continue
 		}
 		var bundles []broadcast.Bundle
-		for _, pending := range overdue {
+		for _, pending := range candidates {
 			state := pending.submission
 			if slices.Contains(state.proposers, proposer) || !m.admitDirectCopy(pending) {
 				continue
@@ -158,24 +173,35 @@ func (m *Mempool) admitDirectCopy(pending *entry) bool {
 		m.forwarder.directBudget.TrySpend(m.getNow(), ratelimit.GetCost(len(pending.Bytes), directBytesPerSecond), directBurst)
 }
 
-func (m *Mempool) listOverdueSubmissions() (overdue []*entry) {
+// listOverdueSubmissions returns the oldest maxOverdueBytes of each share's overdue bundles, and the further ones that a later bundle
+// has overtaken. A proposer takes a share in order, so it lacks those. They are at most maxOverdueBytes more than it has streamed.
+func (m *Mempool) listOverdueSubmissions() (overdue, overtaken []*entry) {
 	// A follower sees no slice, so only a commit tells it that a bundle was omitted.
 	overdueTime, seesSlices := m.getOverdueTime(), m.config.Overlay.GetTopology().IsValidator()
 	for _, queue := range m.forwarder.queues {
 		if m.hasBacklog(queue) {
 			continue
 		}
-		byteCount := 0
+		var further []*entry
+		overdueBytes, streamedBytes := 0, 0
 		for pending := range queue.all.iterateValues() {
-			if submitted := pending.submission.submitted; byteCount >= maxOverdueBytes || submitted.time > overdueTime || (!seesSlices && submitted.height == m.view.GetHeight()) {
+			if submitted := pending.submission.submitted; overdueBytes >= 2*maxOverdueBytes+streamedBytes || submitted.time > overdueTime ||
+				(!seesSlices && submitted.height == m.view.GetHeight()) {
 				break
 			}
-			if byteCount += len(pending.Bytes); pending.submission.attemptCount > 0 && !m.isStreamed(pending.key) {
-				overdue = append(overdue, pending)
+			if m.isStreamed(pending.key) {
+				streamedBytes, overtaken, further = streamedBytes+len(pending.Bytes), append(overtaken, further...), nil
+				continue
 			}
+			if isSent := pending.submission.attemptCount > 0; isSent && overdueBytes < maxOverdueBytes {
+				overdue = append(overdue, pending)
+			} else if isSent {
+				further = append(further, pending)
+			}
+			overdueBytes += len(pending.Bytes)
 		}
 	}
-	return overdue
+	return overdue, overtaken
 }
 
 // getOverdueTime returns the latest arrival of a bundle that an honest proposer without a backlog has streamed by now.

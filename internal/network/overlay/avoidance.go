@@ -15,26 +15,35 @@ const (
 // avoidance is a local choice, and no accusation: the peer may have had a faulty parent itself.
 type avoidance struct {
 	endTime, duration time.Duration
+	// silenceEndTime extends the avoidance of a peer that has shown no sign of recovery.
+	silenceEndTime time.Duration
 }
 
-func (a *avoidance) isActive(now time.Duration) bool { return now < a.endTime }
+func (a *avoidance) getEndTime() time.Duration { return max(a.endTime, a.silenceEndTime) }
 
-// AvoidParent makes this node choose other parents than id for a time.
+func (a *avoidance) isActive(now time.Duration) bool { return now < a.getEndTime() }
+
+// AvoidParent makes this node choose other parents than id: for maxAvoidance, unless id gets a new link or ReportRelaying.
 func (o *Overlay) AvoidParent(id transport.PeerID) {
 	o.config.Loop.Post(func() {
 		now, avoided := o.config.Loop.GetMonotonicTime(), &o.getPeer(id).avoidance
 		if avoided.isActive(now) {
 			return
 		}
-		if now > avoided.endTime+maxAvoidance {
+		if now > avoided.getEndTime()+maxAvoidance {
 			avoided.duration = 0
 		}
 		avoided.duration = min(max(4*avoided.duration, minAvoidance), maxAvoidance)
-		avoided.endTime = now + avoided.duration
+		avoided.endTime, avoided.silenceEndTime = now+avoided.duration, now+maxAvoidance
 		o.limitAvoidedPeers(now)
 		o.counters.avoidedParents.Add(1)
 		o.updateTopology()
 	})
+}
+
+// ReportRelaying says that the avoided parent id was late, and not silent.
+func (o *Overlay) ReportRelaying(id transport.PeerID) {
+	o.config.Loop.Post(func() { o.getPeer(id).avoidance.silenceEndTime = 0 })
 }
 
 // limitAvoidedPeers keeps the avoided peers to half of the set, so that a node whose own links are at fault does not
@@ -44,12 +53,12 @@ func (o *Overlay) limitAvoidedPeers(now time.Duration) {
 	avoidedCount := 0
 	for _, each := range o.peers {
 		if avoided := &each.avoidance; avoided.isActive(now) {
-			if avoidedCount++; soonest == nil || avoided.endTime < soonest.endTime {
+			if avoidedCount++; soonest == nil || avoided.getEndTime() < soonest.getEndTime() {
 				soonest = avoided
 			}
 		}
 	}
 	if avoidedCount > max(len(o.ranking)/2, 1) {
-		soonest.endTime = now
+		soonest.endTime, soonest.silenceEndTime = now, 0
 	}
 }

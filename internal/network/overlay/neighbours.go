@@ -109,11 +109,14 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 
 // selectParent chooses among the nearest usable validators that rank before this node. It takes the last that ranks
 // at most 1/fanout as high, or else the first. That shapes a heap, and a validator's failure moves only its own children.
+// A validator that is itself unavailable can take an unavailable parent, or else every validator of a returning site would be a root.
 func (o *Overlay) selectParent(tree Tree, ownRank int, siteRoundTrip, now time.Duration) (parent *peer) {
 	parentDistance := otherSite
+	ownIndex, _ := o.getRanked(tree, ownRank)
 	for rank := range ownRank {
 		index, candidate := o.getRanked(tree, rank)
-		if !candidate.isConnected || !o.view.IsAvailable(index) || candidate.avoidance.isActive(now) || now < candidate.refusalEndTimes[tree] {
+		isUsable := o.view.IsAvailable(index) || (!o.view.IsAvailable(ownIndex) && !o.view.Excluded.Contains(index))
+		if !candidate.isConnected || !isUsable || candidate.avoidance.isActive(now) || now < candidate.refusalEndTimes[tree] {
 			continue
 		}
 		candidateDistance := candidate.getDistance(siteRoundTrip)

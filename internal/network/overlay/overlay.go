@@ -156,6 +156,8 @@ func (o *Overlay) HandleLinkChange(id transport.PeerID, isUp bool) {
 		changed := o.getPeer(id)
 		if changed.sent = (roles{}); !isUp {
 			changed.received = roles{}
+		} else {
+			changed.avoidance.silenceEndTime = 0
 		}
 		o.scheduleUpdate()
 	})

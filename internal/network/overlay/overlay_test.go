@@ -97,6 +97,7 @@ func TestAvoidedParentIsReplacedAndReturnsLater(t *testing.T) {
 	parent := node.GetTopology().Parents[0]
 	for _, duration := range []time.Duration{minAvoidance, 4 * minAvoidance} {
 		node.AvoidParent(parent)
+		node.ReportRelaying(parent)
 		cluster.scheduler.RunFor(duration - time.Second)
 		if cluster.checkTrees(t); slices.Contains(node.GetTopology().Parents[:], parent) {
 			t.Fatalf("the parent was not avoided for %v", duration)
@@ -104,6 +105,37 @@ func TestAvoidedParentIsReplacedAndReturnsLater(t *testing.T) {
 		if cluster.scheduler.RunFor(3 * time.Second); node.GetTopology().Parents[0] != parent {
 			t.Fatalf("the parent has not returned after %v", duration)
 		}
+	}
+}
+
+func TestSilentParentReturnsOnlyWithANewLink(t *testing.T) {
+	cluster := newCluster(40, simnet.NewLocalTopology(), locateInFourSites)
+	node := cluster.nodes[cluster.ids[slices.IndexFunc(cluster.ids, func(id transport.PeerID) bool { return cluster.nodes[id].GetTopology().RootTrees == 0 })]]
+	parent := node.GetTopology().Parents[0]
+	node.AvoidParent(parent)
+	if cluster.scheduler.RunFor(2 * minAvoidance); node.GetTopology().Parents[0] == parent {
+		t.Fatal("the silent parent was tried again")
+	}
+	node.HandleLinkChange(parent, true)
+	if cluster.scheduler.RunFor(time.Second); node.GetTopology().Parents[0] != parent {
+		t.Fatal("the parent has not returned with its new link")
+	}
+}
+
+func TestSiteOfAbsentValidatorsHasOneRoot(t *testing.T) {
+	cluster := newCluster(40, simnet.NewGlobalTopology(), locateInFourSites)
+	observer := cluster.nodes[cluster.ids[0]]
+	expectedCount, absent := len(observer.GetTopology().Roots[0]), types.NewBitmap(len(cluster.ids))
+	for index := range cluster.ids {
+		if locateInFourSites(index).Site == 1 {
+			absent.Add(index)
+		}
+	}
+	for _, id := range cluster.ids {
+		cluster.nodes[id].SetView(&schedule.View{Validators: observer.view.Validators, Absent: absent})
+	}
+	if cluster.scheduler.RunFor(time.Second); len(observer.GetTopology().Roots[0]) != expectedCount {
+		t.Errorf("tree 0 has %d other roots, expected %d", len(observer.GetTopology().Roots[0]), expectedCount)
 	}
 }
 

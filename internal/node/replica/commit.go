@@ -104,6 +104,7 @@ func (r *Replica) tryCommit() {
 	r.rememberCommit(result)
 	r.Evidence.HandleCommit(result, decision.Certificate)
 	r.Mempool.HandleCommit(block)
+	r.Syncer.RecordBlockSize(block)
 	r.Broadcast.HandleCommit(block)
 	r.enterHeight(new(block.Header.GetCommit(decision.Certificate)))
 	if r.isHalted() {

@@ -207,6 +207,9 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 		return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)
 	}
 	config.InstallSnapshot = r.installSnapshot
+	config.GetParent = func(height types.Height) transport.PeerID {
+		return r.Overlay.GetTopology().Parents[height%overlay.TreeCount]
+	}
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
 		r.postStep(func() { r.recordConfirm(height, certificate) })
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -32,9 +31,7 @@ func (c *Cluster) sendToProposerOnly(sender *Node, period time.Duration) {
 func TestBatchesThatOnlyTheProposerIsSentDoNotDelayTheOthers(t *testing.T) {
 	cluster := newTestCluster(simnet.NewGlobalTopology())
 	cluster.sendToProposerOnly(cluster.Nodes[len(cluster.Nodes)-1], 40*time.Millisecond)
-	var violation error
 	if latency := modelchain.Must(cluster.Run(testLoad)).GetLatency(0.99); latency > 1800*time.Millisecond {
-		violation = fmt.Errorf("p99 is %v, expected at most 1.8 s", latency)
+		t.Errorf("p99 is %v, expected at most 1.8 s", latency)
 	}
-	knownissue.ExpectFailure(t, "faulty-validator-delays-blocks", violation)
 }

@@ -1,16 +1,17 @@
 package mempool
 
 import (
-	"errors"
-	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestFirstRetryPassesOverATreeThatHasDeliveredNothing(t *testing.T) {
@@ -31,11 +32,9 @@ func TestFirstRetryPassesOverATreeThatHasDeliveredNothing(t *testing.T) {
 	if !cluster.scheduler.RunUntil(5*time.Second, func() bool { return sent.echo.height > 0 }) {
 		t.Fatal("no tree has delivered the bundle")
 	}
-	var violation error
 	if sent.attemptCount > 2 {
-		violation = fmt.Errorf("the bundle took %d attempts and %v, expected 2 attempts", sent.attemptCount, cluster.scheduler.GetTime()-sent.submitted.time)
+		t.Errorf("the bundle took %d attempts and %v, expected 2 attempts", sent.attemptCount, cluster.scheduler.GetTime()-sent.submitted.time)
 	}
-	knownissue.ExpectFailure(t, "failed-validator-delays-receipts", violation)
 }
 
 func TestRootThatIsOneHeightBehindDropsNoBundle(t *testing.T) {
@@ -50,15 +49,35 @@ func TestRootThatIsOneHeightBehindDropsNoBundle(t *testing.T) {
 	}
 }
 
-func TestSilentRelayIsNoParentAMinuteLater(t *testing.T) {
+func TestBundlesThatTheProposerLacksAreCopiedBehindStreamedOnes(t *testing.T) {
 	cluster := newCluster(t, 8, 0)
-	child := cluster.findLeaf().overlay
-	parent := child.GetTopology().Parents[0]
-	child.AvoidParent(parent)
-	cluster.scheduler.RunFor(time.Minute)
-	var violation error
-	if child.GetTopology().Parents[0] == parent {
-		violation = errors.New("the avoided relay is the parent again")
+	cluster.commitBlock()
+	entry, proposer, bundles := cluster.findLeaf(), cluster.getNode(0), newBundles(1, 0, 0, 60, 500)
+	if entry == proposer {
+		t.Fatal("the entry node is the proposer, expected another validator")
 	}
-	knownissue.ExpectFailure(t, "faulty-validator-delays-blocks", violation)
+	isLost := map[broadcast.Key]bool{}
+	var streamed []broadcast.Key
+	for index, bundle := range encodeBundles(bundles...) {
+		if isLost[bundle.Key] = index%5 == 3; !isLost[bundle.Key] {
+			streamed = append(streamed, bundle.Key)
+		}
+	}
+	cluster.isDropped = func(message *simnet.Message) bool {
+		if message.Channel == transport.Mempool && message.To == proposer.endpoint && overlay.Tree(message.Payload[1]) == noTree {
+			for _, bundle := range chaintest.Must(decodeForwardMessage(message.Payload)).bundles {
+				if !isLost[bundle.Key] {
+					t.Error("a streamed bundle was sent to the proposer")
+				}
+				isLost[bundle.Key] = false
+			}
+		}
+		return false
+	}
+	cluster.submitBundles(entry, bundles...)
+	entry.HandleStreamedSlice(entry.view.GetHeight(), 0, types.Hash{1}, streamed)
+	cluster.scheduler.RunFor(400 * time.Millisecond)
+	if slices.Contains(slices.Collect(maps.Values(isLost)), true) {
+		t.Error("the proposer was not sent a bundle that later ones have overtaken")
+	}
 }
