@@ -22,6 +22,10 @@ const (
 	offerLifetimeHeights = 3
 	// offerCheckTime is the time that a pass allows for verifying its bundles.
 	offerCheckTime = 100 * time.Millisecond
+	// A round that lasts secondPassDelay beyond its due time gets a second pass, for the bundles that were too young for the first.
+	secondPassDelay = 500 * time.Millisecond
+	// maxProposalDelay, plus a round trip, is the time from an honest proposer's cut to the arrival of its proposal.
+	maxProposalDelay = 400 * time.Millisecond
 	// Every block owes a firm one bundle of up to maxFirstBundleCost, which exceeds what an entry node gathers into one.
 	maxFirstBundleCost = minBudget / 4
 )
@@ -101,11 +105,14 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 		return
 	}
 	state.cutTimes[current] = max(dueAt, now)
-	m.postLockedAfter(max(dueAt-m.getOfferLead(m.proposers[0], 0)-m.getBusyLead()-offerCheckTime-now, 0), func() {
-		if m.getPosition() == current {
-			m.startOfferPass()
-		}
-	})
+	passTime := max(dueAt-m.getOfferLead(m.proposers[0], 0)-m.getBusyLead()-offerCheckTime, now)
+	for _, startTime := range []time.Duration{passTime, state.cutTimes[current] + secondPassDelay} {
+		m.postLockedAfter(startTime-now, func() {
+			if m.getPosition() == current {
+				m.startOfferPass(min(passTime, m.getOverdueTime()))
+			}
+		})
+	}
 }
 
 // getOfferLead returns the time from an offer of byteCount until proposer can include it, if it is idle.
@@ -127,9 +134,9 @@ type candidate struct {
 	item        *item
 }
 
-// listCandidates returns the oldest overdue transfers and action of each firm, the smallest first. It visits the streamed
-// bundles, and one more for each share and lane.
-func (m *Mempool) listCandidates() (candidates []candidate) {
+// listCandidates returns the oldest transfers and action of each firm that arrived by overdueTime, the smallest first.
+// It visits the streamed bundles, those in jobs, and one more for each share and lane.
+func (m *Mempool) listCandidates(overdueTime time.Duration) (candidates []candidate) {
 	for _, owner := range m.store.shares {
 		for next := range owner.entries.iterateValues() {
 			if !m.isStreamed(next.key) {
@@ -148,8 +155,13 @@ func (m *Mempool) listCandidates() (candidates []candidate) {
 			}
 		}
 	}
+	for next := range m.inbox.verifying.iterateValues() {
+		if !m.isStreamed(next.Key) {
+			candidates = append(candidates, candidate{next.Bundle, next.lane.origin, next.arrival.time, next})
+		}
+	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.arrivalTime, right.arrivalTime) })
-	overdueTime, isListed := m.getOverdueTime(), map[origin]bool{}
+	isListed := map[origin]bool{}
 	candidates = slices.DeleteFunc(candidates, func(next candidate) bool {
 		firm := origin{firm: next.origin.firm, isAction: next.origin.isAction}
 		if isListed[firm] || next.arrivalTime > overdueTime || (next.item != nil && next.item.lane.source.kind != poolSource) {
@@ -162,18 +174,21 @@ func (m *Mempool) listCandidates() (candidates []candidate) {
 	return candidates
 }
 
-func (m *Mempool) startOfferPass() {
+func (m *Mempool) startOfferPass(overdueTime time.Duration) {
 	var keys []broadcast.Key
 	var unverified []*item
-	for _, next := range m.listCandidates() {
+	for _, next := range m.listCandidates(overdueTime) {
 		if len(keys) == limits.MaxOfferedBundles || m.audit.budget.GetDelay(m.getNow(), limits.OfferBurst) > 0 {
 			break
 		}
 		m.audit.budget.Spend(m.getNow(), ratelimit.GetCost(len(next.Bytes), limits.OfferBytesPerSecond))
-		if keys = append(keys, next.Key); next.item != nil {
-			m.inbox.removeItem(next.item)
-			unverified = append(unverified, next.item)
+		if keys = append(keys, next.Key); next.item == nil {
+			continue
 		}
+		if !m.inbox.verifying.containsLink(&next.item.link) {
+			m.inbox.removeItem(next.item)
+		}
+		unverified = append(unverified, next.item)
 	}
 	if len(unverified) > 0 {
 		m.startJob(unverified, func() { m.sendOffers(keys) })
@@ -237,7 +252,10 @@ func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool
 	isOmitted := func(bundle *types.Bundle) bool {
 		return m.config.Ledger.CheckBundle(bundle) == nil && !m.config.Ledger.HasDeadline(bundle) && m.isOwed(bundle, getSignerCosts(), blockCost)
 	}
-	builder, cutTime := m.view.Validators.GetValidator(int(builderIndex)).NodeKey, min(m.audit.cutTimes[turns[0]], proposalTime)-m.getBusyLead()
+	// A block can be due at once, after a backdated parent, and still take an interval.
+	builder := m.view.Validators.GetValidator(int(builderIndex)).NodeKey
+	roundTrip, _ := m.config.Network.GetRoundTrip(builder)
+	cutTime := max(min(m.audit.cutTimes[turns[0]], proposalTime), proposalTime-maxProposalDelay-roundTrip) - m.getBusyLead()
 	return slices.ContainsFunc(m.audit.offers, func(sent offer) bool {
 		return sent.proposer == builder && sent.dueTime <= cutTime && slices.ContainsFunc(sent.bundles, isOmitted)
 	})

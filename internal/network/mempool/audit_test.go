@@ -68,6 +68,40 @@ func TestBlockThatIsDueAtOnceOwesTheOffersOfThePreviousHeight(t *testing.T) {
 	cluster.expectReports(voterCount)
 }
 
+func TestBlockThatIsDueAtOnceButTakesAnIntervalOwesTheOffersOfItsHeight(t *testing.T) {
+	cluster := newAuditingCluster(t, 0)
+	cluster.scheduler.RunFor(700 * time.Millisecond)
+	cluster.submitBundles(cluster.getNode(2), newBundles(1, 0, 0, 1, 1)...)
+	cluster.scheduler.RunFor(400 * time.Millisecond)
+	cluster.dueDelay = 0
+	cluster.expectReports(0)
+	cluster.runInterval()
+	cluster.expectReports(voterCount)
+}
+
+func TestRoundThatOutlastsItsDueTimeOffersWhatWasTooYoungForItsFirstPass(t *testing.T) {
+	cluster := newAuditingCluster(t, 0)
+	cluster.scheduler.RunFor(450 * time.Millisecond)
+	cluster.submitBundles(cluster.getNode(2), newBundles(1, 0, 0, 1, 1)...)
+	cluster.scheduler.RunFor(1400 * time.Millisecond)
+	cluster.dueDelay = 0
+	cluster.commitBlock()
+	cluster.expectReports(voterCount)
+}
+
+func TestBundleThatIsBeingVerifiedIsOffered(t *testing.T) {
+	cluster := newAuditingCluster(t, 0)
+	voter := cluster.getNode(3)
+	voter.mutex.Lock()
+	voter.pushItem(voter.getSource(transport.PeerID{9}, poolSource), noTree, encodeBundles(newBundles(1, 0, 0, 1, 1)...)[0])
+	voter.startJob(voter.inbox.takeItems(1, func(*lane) bool { return true }, func(*item) {}), nil)
+	voter.startOfferPass(voter.getNow())
+	voter.mutex.Unlock()
+	if cluster.scheduler.RunFor(100 * time.Millisecond); voter.statistics.OfferedBundles != 1 {
+		t.Errorf("%d bundles were offered, expected 1", voter.statistics.OfferedBundles)
+	}
+}
+
 func TestBlockOwesTheSlicesThatItsProposerStreamed(t *testing.T) {
 	cluster := newAuditingCluster(t, 0)
 	cluster.getNode(0).broadcast.Publish(2, 0, 0, types.NewBundleSlice(newBundles(1, 0, 0, 1, 1)).Bytes)

@@ -86,7 +86,9 @@ type inbox struct {
 	firmBytes map[string]int
 	byteCount int
 
-	jobCount int
+	// verifying holds the items of the jobCount running jobs.
+	verifying linkedList[item]
+	jobCount  int
 }
 
 func newInbox() inbox {

@@ -20,6 +20,8 @@ func (l *linkedList[T]) pushBack(value *T, link *listLink) {
 	link.owner, link.element = &l.elements, l.elements.PushBack(value)
 }
 
+func (l *linkedList[T]) containsLink(link *listLink) bool { return link.owner == &l.elements }
+
 // getFront returns nil for an empty list.
 func (l *linkedList[T]) getFront() *T { return getValue[T](l.elements.Front()) }
 

@@ -161,6 +161,7 @@ func (m *Mempool) startJob(items []*item, done func()) {
 	verdicts := map[broadcast.Key]verdict{}
 	var unknown []broadcast.Bundle
 	for _, next := range items {
+		m.inbox.verifying.pushBack(next, &next.link)
 		if known := m.store.entries[next.Key]; known != nil {
 			verdicts[next.Key] = verdict{bundle: known.Bundle}
 		} else if _, isListed := verdicts[next.Key]; !isListed {
@@ -218,6 +219,7 @@ func (m *Mempool) muteSource(sender *source) {
 func (m *Mempool) admitItems(items []*item, verdicts map[broadcast.Key]verdict) {
 	var relayed [overlay.TreeCount][]broadcast.Bundle
 	for _, received := range items {
+		received.link.removeFromList()
 		sender, tree, result := received.lane.source, received.lane.tree, verdicts[received.Key]
 		stored := m.storeItem(received, result.bundle)
 		switch {
