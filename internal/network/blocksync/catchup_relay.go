@@ -59,7 +59,7 @@ func (c *catchUp) waitForRelay(slot *blockSlot) {
 
 // answerFromDownloads returns the response to request if this node has just downloaded that block or may soon do so, and otherwise nil.
 func (c *catchUp) answerFromDownloads(request *chunkRequest) *chunkResponse {
-	height, tip := types.Height(request.key.index), c.local.getTip()
+	height, tip := types.Height(request.key.index), c.config.Store.GetTip()
 	if request.key.kind != blockObject || request.isBackground() {
 		return nil
 	}
