@@ -147,21 +147,21 @@ func (f *backgroundFetcher) tryStartRequest(request *backgroundRequest) bool {
 func (f *backgroundFetcher) selectSource(request *backgroundRequest) (source *peer, isBusy bool) {
 	now := f.config.Loop.GetMonotonicTime()
 	isCandidate := func(candidate *peer) bool {
-		return (request.isEligible == nil || request.isEligible(candidate)) &&
+		return candidate.faultEnd <= now && (request.isEligible == nil || request.isEligible(candidate)) &&
 			(request.first == nil || request.first.source != candidate) && (request.hedge == nil || request.hedge.source != candidate)
 	}
 	f.peers.refreshPeers()
 	var earliest *peer
 	for _, candidate := range f.peers.list {
 		if (earliest == nil || candidate.backgroundPenaltyEnd < earliest.backgroundPenaltyEnd) &&
-			candidate.backoffEnd <= now && isCandidate(candidate) && f.config.Network.IsConnected(candidate.id) {
+			isCandidate(candidate) && f.config.Network.IsConnected(candidate.id) {
 			earliest = candidate
 		}
 	}
 	if earliest == nil {
 		return nil, false
 	}
-	source = f.peers.selectPeer(func(candidate *peer) bool {
+	source = f.peers.drawPeer(func(candidate *peer) bool {
 		return candidate.backgroundPenaltyEnd <= max(now, earliest.backgroundPenaltyEnd) && candidate.backgroundCount < maxPeerBackgroundDownloads && isCandidate(candidate)
 	})
 	return source, source == nil

@@ -63,6 +63,8 @@ type peer struct {
 	downloadCount int
 	failureCount  int
 	backoffEnd    time.Duration
+	// faultEnd ends the part of the backoff that is not for an unavailable object, and so applies to background requests too.
+	faultEnd time.Duration
 	timeoutAllowance
 	// Snapshots have their own allowance, because a prompt block does not show that the link sustains their rate.
 	snapshotAllowance timeoutAllowance
@@ -144,13 +146,19 @@ func (t *peerTable) refreshPeers() {
 // weighted by power, so that faulty validators get a minority of the requests however many they are, and by nearness.
 // The peers without power together weigh a tenth of the validator set.
 func (t *peerTable) selectPeer(isEligible func(*peer) bool) *peer {
+	now := t.config.Loop.GetMonotonicTime()
+	return t.drawPeer(func(candidate *peer) bool { return candidate.backoffEnd <= now && isEligible(candidate) })
+}
+
+// drawPeer is selectPeer without regard to backoffs.
+func (t *peerTable) drawPeer(isEligible func(*peer) bool) *peer {
 	t.refreshPeers()
 	now := t.config.Loop.GetMonotonicTime()
 	defaultWeight := 1 + t.validators.GetTotalPower()/types.Power(10*max(1, len(t.list)))
 	var selected *peer
 	var totalWeight types.Power
 	for _, candidate := range t.list {
-		if candidate.backoffEnd > now || !isEligible(candidate) {
+		if !isEligible(candidate) {
 			continue
 		}
 		roundTrip, isConnected := t.config.Network.GetRoundTrip(candidate.id)
@@ -183,7 +191,9 @@ func (t *peerTable) recordFailure(source *peer, err error) {
 		t.ignoresDistanceUntil = now + nearFailurePeriod
 	}
 	source.failureCount++
-	source.backoffEnd = max(source.backoffEnd, now+backoff)
+	if source.backoffEnd = max(source.backoffEnd, now+backoff); !errors.Is(err, errUnavailable) {
+		source.faultEnd = source.backoffEnd
+	}
 }
 
 // admitMessage bounds the small requests of one peer to 1,000 a second.

@@ -283,7 +283,7 @@ func (s *Syncer) HandleReplacedEpochProof() {
 		s.local.target.Store(0)
 		s.catchUp.hasRefusedBlock = true
 		for _, entry := range s.peers.list {
-			entry.backoffEnd, entry.disputeEnd, entry.failureCount = 0, 0, 0
+			entry.backoffEnd, entry.faultEnd, entry.disputeEnd, entry.failureCount = 0, 0, 0, 0
 		}
 		s.discovery.probePeers(wideProbeFanout)
 	})
