@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,13 +39,13 @@ type aggregatedStep struct {
 // countVote adds to source the vote or the sum that findSender has accepted from the validator at index. A vote of the own
 // group also goes into a sum, which leaves at two thirds of the group's power, when it is complete, and otherwise after a delay.
 func (a *voteAggregator) countVote(source *tally, index int, message *VoteMessage) {
-	vote, group := message.Vote, getGroup(source.validators, index)
+	vote, group := message.Vote, schedule.GetGroup(source.validators, index)
 	if message.IsSum {
 		source.addSum(index, vote)
 		return
 	}
 	source.addVote(index, vote)
-	if !a.isGroupedSet(source.validators) || !group.contains(a.selfIndex) || source.groups[vote.Statement] == nil {
+	if !a.isGroupedSet(source.validators) || !group.Contains(a.selfIndex) || source.groups[vote.Statement] == nil {
 		return
 	}
 	step := a.openStep(source, vote.Statement)
@@ -55,7 +56,7 @@ func (a *voteAggregator) countVote(source *tally, index int, message *VoteMessag
 		step.isRetry, step.sentCount = true, 0
 	}
 	var expectedPower, missingPower types.Power
-	for member := group.first; member < group.end; member++ {
+	for member := group.First; member < group.End; member++ {
 		if power := a.view.Validators.GetValidator(member).Power; step.votes.voters.Contains(member) {
 			expectedPower += power
 		} else if !a.view.Absent.Contains(member) && a.isReachable(member) {

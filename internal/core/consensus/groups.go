@@ -2,12 +2,12 @@ package consensus
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -30,16 +30,11 @@ const (
 	peerWindowSize = 32
 )
 
-// validatorGroup is the validators with an index from first up to, but excluding, end.
-type validatorGroup struct{ first, end int }
-
-func (g validatorGroup) contains(index int) bool { return index >= g.first && index < g.end }
-
 // groupRoles caches the roles of one height.
 type groupRoles struct {
 	committee []int
 	// rankings holds the members of each group in the order in which they become aggregators.
-	rankings map[validatorGroup][]int
+	rankings map[schedule.Group][]int
 }
 
 func (e *environment) isGrouped() bool {
@@ -68,22 +63,17 @@ func (e *environment) addGroupDelay(roundTrip time.Duration) time.Duration {
 	return roundTrip
 }
 
-func getGroup(validators *types.ValidatorSet, index int) validatorGroup {
-	size := int(math.Ceil(math.Sqrt(float64(validators.GetCount()))))
-	return validatorGroup{index / size * size, min(index/size*size+size, validators.GetCount())}
-}
-
 // rankMembers draws the available members of group by power, with one of each firm before the others.
-func (e *environment) rankMembers(group validatorGroup) []int {
+func (e *environment) rankMembers(group schedule.Group) []int {
 	if ranking, isCached := e.roles.rankings[group]; isCached {
 		return ranking
 	}
 	validators := e.view.Validators
 	termHeights := max(uint64(aggregatorTerm/e.view.Parameters.GetBlockInterval()), 1)
-	term := (uint64(e.view.GetHeight()) + termHeights*uint64(group.first)/uint64(validators.GetCount())) / termHeights
-	random, keys := rand.NewPCG(term, uint64(group.first)), map[int]uint64{}
+	term := (uint64(e.view.GetHeight()) + termHeights*uint64(group.First)/uint64(validators.GetCount())) / termHeights
+	random, keys := rand.NewPCG(term, uint64(group.First)), map[int]uint64{}
 	var members, ranking, others []int
-	for index := group.first; index < group.end; index++ {
+	for index := group.First; index < group.End; index++ {
 		if keys[index] = random.Uint64() / uint64(validators.GetValidator(index).Power); e.view.IsAvailable(index) {
 			members = append(members, index)
 		}
@@ -98,13 +88,13 @@ func (e *environment) rankMembers(group validatorGroup) []int {
 	}
 	ranking = append(ranking, others...)
 	// The group of an absent or demoted firm still votes.
-	for index := group.first; index < group.end; index++ {
+	for index := group.First; index < group.End; index++ {
 		if !e.view.IsAvailable(index) && !e.view.Excluded.Contains(index) {
 			ranking = append(ranking, index)
 		}
 	}
 	if e.roles.rankings == nil {
-		e.roles.rankings = map[validatorGroup][]int{}
+		e.roles.rankings = map[schedule.Group][]int{}
 	}
 	e.roles.rankings[group] = ranking
 	return ranking
@@ -125,7 +115,7 @@ func (e *environment) getOwnAggregators(count int) []int {
 	if !e.isGrouped() || e.selfIndex < 0 {
 		return nil
 	}
-	return e.selectReachable(e.rankMembers(getGroup(e.view.Validators, e.selfIndex)), count)
+	return e.selectReachable(e.rankMembers(schedule.GetGroup(e.view.Validators, e.selfIndex)), count)
 }
 
 func (e *environment) isAggregator() bool {
@@ -162,13 +152,13 @@ func (e *environment) relayToGroups(message Message, isOrigin bool) {
 	var recipients []int
 	var joiners []transport.PeerID
 	if isOrigin || e.isCommitteeMember(e.selfIndex) {
-		for first := 0; first < validators.GetCount(); first = getGroup(validators, first).end {
-			recipients = append(recipients, e.selectReachable(e.rankMembers(getGroup(validators, first)), aggregatorCount)...)
+		for first := 0; first < validators.GetCount(); first = schedule.GetGroup(validators, first).End {
+			recipients = append(recipients, e.selectReachable(e.rankMembers(schedule.GetGroup(validators, first)), aggregatorCount)...)
 		}
 		joiners = e.peersByPower[validators.GetCount():]
 	}
-	if group := getGroup(validators, e.selfIndex); e.isAggregator() {
-		for index := group.first; index < group.end; index++ {
+	if group := schedule.GetGroup(validators, e.selfIndex); e.isAggregator() {
+		for index := group.First; index < group.End; index++ {
 			if !slices.Contains(recipients, index) {
 				recipients = append(recipients, index)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -91,8 +92,8 @@ func (e *environment) findSender(validators *types.ValidatorSet, peer transport.
 	if !isValidator || !e.isGroupedSet(validators) {
 		return 0, false
 	}
-	signers, group := slices.Collect(vote.Signers.GetIndexes()), getGroup(validators, index)
-	return index, len(signers) > 0 && group.contains(signers[0]) && group.contains(signers[len(signers)-1])
+	signers, group := slices.Collect(vote.Signers.GetIndexes()), schedule.GetGroup(validators, index)
+	return index, len(signers) > 0 && group.Contains(signers[0]) && group.Contains(signers[len(signers)-1])
 }
 
 // addVote counts the vote of the validator at index, unless it has voted in this step.

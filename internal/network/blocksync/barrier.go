@@ -16,6 +16,8 @@ const (
 	// not answered, and again at doubling intervals up to maxBarrierRetryInterval.
 	barrierWideningDelay    = 100 * time.Millisecond
 	maxBarrierRetryInterval = time.Second
+	// In a set above transport.MaxDirectFanout, the spacing and the widening delay grow by these times for each further validator.
+	spacingPerValidator, wideningDelayPerValidator = 200 * time.Microsecond, time.Millisecond
 )
 
 type barrierWaiter struct{ done func(types.Height) }
@@ -81,9 +83,13 @@ func (b *readBarrier) advanceBarrier() {
 func (b *readBarrier) startQuery() {
 	query := &barrierQuery{nonce: b.random.Uint64(), waiters: b.waiters, tips: map[transport.PeerID]types.Height{}}
 	b.query, b.waiters, b.isScheduled = query, nil, false
-	b.nextStartTime = b.config.Loop.GetMonotonicTime() + barrierSpacing
+	b.nextStartTime = b.config.Loop.GetMonotonicTime() + barrierSpacing + time.Duration(b.countExcessValidators())*spacingPerValidator
 	b.sendQuery(query, 0)
 	b.advanceBarrier()
+}
+
+func (b *readBarrier) countExcessValidators() int {
+	return max(b.config.GetView().Validators.GetCount()-transport.MaxDirectFanout, 0)
 }
 
 // getBarrierSets returns the tip and the distinct sets of the two heights after it.
@@ -112,7 +118,7 @@ func (b *readBarrier) sendQuery(query *barrierQuery, previousDelay time.Duration
 			}
 		}
 	}
-	delay := min(maxBarrierRetryInterval, max(barrierWideningDelay, 2*previousDelay))
+	delay := min(maxBarrierRetryInterval, max(barrierWideningDelay+time.Duration(b.countExcessValidators())*wideningDelayPerValidator, 2*previousDelay))
 	query.cancelTimer = b.config.Loop.PostAfter(delay, func() {
 		b.sendQuery(query, delay)
 		b.advanceBarrier()

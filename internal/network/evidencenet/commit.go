@@ -84,7 +84,9 @@ func (s *Service) applyDecision(section *evidence.Section, header *types.Header,
 		s.votes.scheduleLazyCheck(observation)
 	}
 	for _, certificate := range certificates {
-		s.observeOwnCertificate(section, certificate, header.Context.ValidatorsHash)
+		if s.observeOwnCertificate(section, certificate, header.Context.ValidatorsHash); certificate.Type == types.Precommit {
+			s.forwarder.recordCommitRound(certificate.Height, certificate.Round)
+		}
 	}
 	s.forwarder.queueDivergent(decision.Confirm.Height)
 }

@@ -25,8 +25,9 @@ type environment struct {
 	metrics *metrics
 	intake  intake
 	floods  floodLog
-	// random belongs to the loop.
-	random *rand.Rand
+	// random and peerOrder belong to the loop.
+	random    *rand.Rand
+	peerOrder peerOrder
 
 	// mutex guards the pool and the position, which consensus reads. No I/O or pairing happens under it.
 	mutex   sync.Mutex
@@ -136,11 +137,19 @@ func (e *environment) sendMessage(message *Message, peers ...transport.PeerID) i
 
 // choosePeers returns up to count random connected validators and configured peers.
 func (e *environment) choosePeers(view *schedule.View, count int) []transport.PeerID {
+	return e.drawPeers(e.listCandidatePeers(view), count)
+}
+
+func (e *environment) listCandidatePeers(view *schedule.View) []transport.PeerID {
 	candidates := slices.Clone(e.config.Peers)
 	for index := range view.Validators.GetCount() {
 		candidates = append(candidates, view.Validators.GetValidator(index).NodeKey)
 	}
-	var peers []transport.PeerID
+	return candidates
+}
+
+// drawPeers returns up to count of candidates that are connected. It reorders candidates.
+func (e *environment) drawPeers(candidates []transport.PeerID, count int) (peers []transport.PeerID) {
 	for len(candidates) > 0 && len(peers) < count {
 		index := e.random.IntN(len(candidates))
 		if peer := candidates[index]; peer != e.config.Self && e.config.Network.IsConnected(peer) {

@@ -2,7 +2,6 @@ package evidencenet
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -43,6 +42,12 @@ type forwarder struct {
 	budgets      map[forwardBudgetKey]*ratelimit.Bucket
 	nextResyncAt time.Duration
 	sendTimer    timer
+
+	// The remaining fields are for a large set.
+	commitRounds map[types.Height]types.Round
+	sweeps       []sweep
+	sweepIndex   int
+	sweepTimer   timer
 }
 
 // forwardBudgetKey gives each signer a second budget for old heights and high rounds, so that statements
@@ -55,6 +60,9 @@ type forwardBudgetKey struct {
 type forward struct {
 	statement types.EvidenceStatement
 	sentAt    time.Duration
+	signer    transport.PeerID
+	// isOfLostRound says that its height committed in another round.
+	isOfLostRound bool
 }
 
 func (f *forwarder) queueDivergent(height types.Height) {
@@ -87,24 +95,26 @@ func (f *forwarder) chargeSigners(observation *evidence.Observation, now time.Du
 // Consensus sends proposals and certificates to everyone, so a few random peers suffice for those.
 func (f *forwarder) forwardQueue() {
 	now, view := f.config.Loop.GetMonotonicTime(), f.getSection().GetView()
-	var votes, widespread []types.EvidenceStatement
+	var votes []forward
+	var widespread []types.EvidenceStatement
 	for _, observation := range f.queue {
 		if observation.Type == types.Proposal || observation.IsQuorum() {
 			widespread = append(widespread, observation.EvidenceStatement)
-		} else {
-			votes = append(votes, observation.EvidenceStatement)
-			f.history = append(f.history, forward{statement: observation.EvidenceStatement, sentAt: now})
+		} else if vote := f.newForward(observation, now); vote.signer != f.config.Self || !isLargeSet(view) {
+			// The aggregators of a large set forward this node's own votes.
+			votes, f.history = append(votes, vote), append(f.history, vote)
 		}
 	}
 	f.metrics.forwardedStatements.Add(float64(len(f.queue)))
 	f.queue, f.history = nil, f.history[max(0, len(f.history)-maxForwardHistory):]
-	f.sendStatements(view, votes, math.MaxInt)
-	f.sendStatements(view, widespread, repeatFanout)
+	if f.forwardVotes(view, votes); len(widespread) > 0 {
+		f.sendStatements(widespread, f.chooseGossipPeers(view, repeatFanout))
+	}
 }
 
-func (f *forwarder) sendStatements(view *schedule.View, statements []types.EvidenceStatement, peerCount int) {
+func (f *forwarder) sendStatements(statements []types.EvidenceStatement, peers []transport.PeerID) {
 	for chunk := range slices.Chunk(statements, maxMessageItems) {
-		f.sendMessage(&Message{Forwarded: chunk}, f.choosePeers(view, peerCount)...)
+		f.sendMessage(&Message{Forwarded: chunk}, peers...)
 	}
 }
 
@@ -115,11 +125,13 @@ func (f *forwarder) removeExpired() {
 	f.history = slices.DeleteFunc(f.history, func(entry forward) bool { return entry.sentAt+maxResyncAge < now })
 }
 
-func (f *forwarder) listForwards(age time.Duration) (statements []types.EvidenceStatement) {
-	for _, entry := range f.history {
-		if entry.sentAt+age >= f.config.Loop.GetMonotonicTime() {
-			statements = append(statements, entry.statement)
-		}
+func (f *forwarder) listForwards(age time.Duration) []forward {
+	return slices.DeleteFunc(slices.Clone(f.history), func(entry forward) bool { return entry.sentAt+age < f.config.Loop.GetMonotonicTime() })
+}
+
+func listStatements(forwards []forward) (statements []types.EvidenceStatement) {
+	for _, entry := range forwards {
+		statements = append(statements, entry.statement)
 	}
 	return statements
 }
@@ -136,15 +148,15 @@ func (s *Service) checkCatchUp(view *schedule.View, blockTime types.Time) {
 	// The delay lets the links to all peers come back.
 	s.config.Loop.PostAfter(2*forwardDelay, func() {
 		view := s.getSection().GetView()
-		s.sendMessage(&Message{ResyncAge: age}, s.choosePeers(view, math.MaxInt)...)
-		s.forwarder.sendStatements(view, s.forwarder.listForwards(age), math.MaxInt)
+		s.sendMessage(&Message{ResyncAge: age}, s.listResyncPeers(view)...)
+		s.forwarder.forwardVotes(view, s.forwarder.listForwards(age))
 		s.gossip.unannounced = s.listPoolEntries()
 		s.announceNewEvidence()
 	})
 }
 
 func (s *Service) handleResync(peer transport.PeerID, age time.Duration) {
-	for chunk := range slices.Chunk(s.forwarder.listForwards(age), maxMessageItems) {
+	for chunk := range slices.Chunk(listStatements(s.forwarder.listForwards(age)), maxMessageItems) {
 		s.sendReply(&Message{Forwarded: chunk}, peer)
 	}
 	if entries := s.listPoolEntries(); len(entries) > 0 {

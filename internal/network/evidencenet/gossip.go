@@ -182,7 +182,10 @@ func (s *Service) announceNewEvidence() {
 	}
 	s.reportDiskError("sync pending evidence", s.pending.sync())
 	view := s.getSection().GetView()
-	peers := appendValidators(s.choosePeers(view, announceFanout), view, view.GetProposer(0), view.PredictNextProposer(0))
+	peers := s.chooseGossipPeers(view, announceFanout)
+	if !isLargeSet(view) {
+		peers = appendValidators(peers, view, view.GetProposer(0), view.PredictNextProposer(0))
+	}
 	for chunk := range slices.Chunk(s.summarizeEntries(s.gossip.unannounced), maxMessageItems) {
 		s.sendMessage(&Message{Announced: chunk}, peers...)
 	}
@@ -228,7 +231,7 @@ func (s *Service) pushOverdue(view *schedule.View, rounds ...types.Round) {
 			}
 		}
 	})
-	if len(overdue) == 0 {
+	if len(overdue) == 0 || (isLargeSet(view) && s.random.IntN(view.Validators.GetCount()) >= pusherCount) {
 		return
 	}
 	message := new(Message)

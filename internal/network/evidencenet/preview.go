@@ -31,8 +31,11 @@ func isFirstProposer(view *schedule.View, peer transport.PeerID) bool {
 	return view.Validators.GetValidator(view.GetProposer(0)).NodeKey == peer
 }
 
-// sendPreview fixes the evidence of this node's block for view, and sends it to every peer.
+// sendPreview fixes the evidence of this node's block for view, and sends it to every peer. A large set has no previews.
 func (s *Service) sendPreview(view *schedule.View) {
+	if isLargeSet(view) {
+		return
+	}
 	var list []types.Evidence
 	s.mutex.Lock()
 	if position, err := s.getPositionLocked(view); err == nil && !position.hasSelected && s.getRoundLocked(view) == 0 && !s.pool.HasBacklog() {
