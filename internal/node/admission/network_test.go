@@ -70,6 +70,8 @@ type modelNetwork struct {
 	isEmptyHeight func(height int) bool
 	// getProposerDelay, if set, is added to decisionTime.
 	getProposerDelay func() time.Duration
+	// cutDelays has the time that lost rounds take before the block of a height is cut.
+	cutDelays map[int]time.Duration
 	// isUngated bypasses the gates, for a comparison.
 	isUngated bool
 
@@ -104,7 +106,7 @@ func (n *modelNetwork) runFor(duration time.Duration) {
 		}
 		if now == commitTime {
 			n.commitBlock(now)
-			cutTime, height = max(cutTime+time.Second, now+modelStep), height+1
+			cutTime, height = max(cutTime+time.Second, now+modelStep)+n.cutDelays[height+1], height+1
 		}
 	}
 	for _, batch := range slices.Concat(n.pools[:]...) {

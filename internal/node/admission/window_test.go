@@ -97,3 +97,34 @@ func TestWindowDoublesInEachHeightOfALargeStep(t *testing.T) {
 		t.Errorf("the slowest batch took %v, expected at most 1.6 s", slowest)
 	}
 }
+
+func TestFailedMachinesDoNotThrottleALoadBelowCapacity(t *testing.T) {
+	const failureTime = 10 * time.Second
+	for name, cutDelays := range map[string]map[int]time.Duration{
+		"no lost round": nil, "one lost round": {11: 2 * time.Second}, "two heights": {11: time.Second, 12: time.Second},
+	} {
+		var latencies [2]time.Duration
+		for index := range latencies {
+			network := &modelNetwork{rowCapacity: 200_000, hopTime: 100 * time.Millisecond, decisionTime: 200 * time.Millisecond, cutDelays: cutDelays, isUngated: index == 0}
+			// The largest firm moves from three nodes to four others.
+			for node := range 7 {
+				if node < 3 {
+					network.clients = append(network.clients, newStepClient(24_000/3, failureTime, 0))
+				} else {
+					network.clients = append(network.clients, newStepClient(0, failureTime, 24_000/4))
+				}
+				network.clients[node].node = node
+			}
+			for firm := range types.FirmID(7) {
+				network.clients = append(network.clients, newSteadyClient(firm+1, 7+int(firm), 11_000))
+			}
+			network.runFor(2 * failureTime)
+			for _, client := range network.clients {
+				latencies[index] = max(latencies[index], client.getPercentile(100))
+			}
+		}
+		if t.Logf("%s: slowest batch without and with the gate: %v", name, latencies); latencies[1] > latencies[0]*11/10 {
+			t.Errorf("%s: the gate raises the slowest batch from %v to %v, expected at most 10%% more", name, latencies[0], latencies[1])
+		}
+	}
+}
