@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 )
@@ -126,6 +127,8 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 	receipt := writeTemporaryFile(t, "receipt.json", payer.expectAnswer("/v1/receipt?reference="+gatewaySampleUETR, "", "200 OK"))
 	devnettest.Run(t, 0, "verify", "--genesis", filepath.Join(cluster.Directory, "genesis.json"), receipt)
 
+	checkWaitingPayments(t, payer, editSample, getUETR(paymentCount+1), getUETR(paymentCount+2))
+
 	payee := startGateway(t, cluster.Directory, "firm01")
 	for range 2 {
 		payee.expectAnswer(messagesPath, editSample("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>R-1</RtrId>", "</PmtId>", "",
@@ -144,8 +147,38 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 		return strings.Contains(notifications, "RETURN")
 	})
 	for _, report := range []string{statement, notifications} {
+		expectText(t, report, "<EndToEndId>INV-1001<", "message_hash=")
 		if entryCount, uetrCount := strings.Count(report, "<Ntry>"), strings.Count(report, "<UETR>"+gatewaySampleUETR); entryCount != paymentCount+3 || uetrCount != 2 {
 			t.Errorf("the report has %d entries, %d with the UETR; expected %d and 2:\n%s", entryCount, uetrCount, paymentCount+3, report)
 		}
 	}
+}
+
+// checkWaitingPayments settles nothing. The sample payment must have settled.
+func checkWaitingPayments(t *testing.T, payer *gatewayProcess, editSample func(...string) string, waitingUETR, lateUETR string) {
+	const messagesPath = "/v1/messages"
+	sample, err := os.ReadFile("../../../examples/gateway/camt.056.xml")
+	requireNoError(t, err)
+	cancellation := strings.Replace(string(sample), gatewaySampleUETR, waitingUETR, 1)
+	// The offset keeps the time in the future at any time of today.
+	addRejectTime := func(date time.Time, uetr, amount string) string {
+		return editSample(gatewaySampleUETR, uetr, "1250.00", amount, "<InstgAgt>",
+			"<IntrBkSttlmDt>"+date.Format(time.DateOnly)+"</IntrBkSttlmDt><SttlmTmReq><RjctTm>23:59:59-14:00</RjctTm></SttlmTmReq><InstgAgt>")
+	}
+	waiting, lastWeek := addRejectTime(time.Now(), waitingUETR, "9000000"), time.Now().AddDate(0, 0, -7)
+	payer.expectAnswer(messagesPath, cancellation, "<Conf>PDCR<")
+	payer.expectAnswer(messagesPath, waiting, "<TxSts>PDNG<", "waiting for funds")
+	payer.expectAnswer(messagesPath, cancellation, "<Conf>CNCL<", "<TxCxlSts>ACCR<")
+	payer.expectAnswer(messagesPath, cancellation, "<Conf>CNCL<")
+	payer.expectAnswer(messagesPath, waiting, "<TxSts>RJCT<", "DS02")
+	payer.expectAnswer(messagesPath, string(sample), "<Conf>RJCR<", "<Prtry>settled<")
+	payer.expectAnswer(messagesPath, addRejectTime(lastWeek, lateUETR, "1"), "<TxSts>RJCT<", "TM01")
+	payer.expectAnswer(messagesPath, addRejectTime(lastWeek, gatewaySampleUETR, "1250"), "<TxSts>ACCC<")
+
+	payment := `{"reference": "INV/3", "debit_account": "101", "credit_account": "201", "amount": "9000000", "asset": "USD", "credit_firm": "firm01",
+		"wait": true, "deadline": "` + time.Now().Add(time.Hour).Format(time.RFC3339) + `"}`
+	payer.expectAnswer("/v1/payments", payment, "202 Accepted", `"status":"waiting"`, `"deadline":"`)
+	payer.expectAnswer("/v1/cancellations?reference=INV%2F3", " ", "200 OK", `"status":"withdrawn"`)
+	payer.expectAnswer("/v1/payments", strings.NewReplacer("INV/3", "INV/4", "firm01", "firm02").Replace(payment), "200 OK", `"status":"payee_mismatch"`)
+	payer.expectAnswer("/v1/payments", strings.Replace(payment, "firm01", "nobody", 1), "400 Bad", "no such firm")
 }

@@ -41,6 +41,7 @@ type gatewayRun struct {
 	metricsAddress              string
 	agentsPath, tokenPath       string
 	certificatePath, tlsKeyPath string
+	queueTime                   time.Duration
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -48,8 +49,8 @@ func newGatewayCommand() *cobra.Command {
 	r.command = &cobra.Command{
 		Use:   "gateway --token-file FILE",
 		Short: "Serve a firm's back office over HTTP, in ISO 20022 and in plain JSON",
-		Long: `Settles pacs.008, pacs.009, pacs.004 and JSON payments with the firm's key, and answers with pacs.002,
-camt.053, camt.054 and receipts. GET /openapi.json describes the interface. The gateway keeps no state:
+		Long: `Settles pacs.008, pacs.009, pacs.004 and JSON payments with the firm's key, cancels on camt.056, and answers with
+pacs.002, camt.029, camt.053, camt.054 and receipts. GET /openapi.json describes the interface. The gateway keeps no state:
 after any failure, send the same message to any copy, which pays nothing twice.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return r.runGateway() },
@@ -58,7 +59,8 @@ after any failure, send the same message to any copy, which pays nothing twice.`
 	r.command.Flags().StringVar(&r.firm, "firm", "", "`NAME` of the paying firm (default: that of the config's only firm key)")
 	r.command.Flags().StringVar(&r.listenAddress, "listen", "127.0.0.1:7410", "`HOST:PORT` to listen on; beyond loopback it needs TLS")
 	r.command.Flags().StringVar(&r.metricsAddress, "metrics-listen", "", "`HOST:PORT` on which to serve /metrics, without TLS or a token")
-	addFileFlag(r.command, &r.agentsPath, agentsFlag, "toml", "`FILE` with the account of each agent and currency; ISO 20022 payments need it")
+	addFileFlag(r.command, &r.agentsPath, agentsFlag, "toml", "`FILE` with accounts by agent and currency, in place of the ledger's BICs and default accounts")
+	r.command.Flags().DurationVar(&r.queueTime, "queue-time", 0, "`DURATION` for which a payment without a deadline of its own waits for funds (default: it fails at once)")
 	r.command.Flags().StringVar(&r.tokenPath, "token-file", "", "`FILE` with one bearer token of a caller on each line")
 	r.command.Flags().StringVar(&r.certificatePath, "tls-certificate", "", "PEM `FILE` with the certificate chain")
 	r.command.Flags().StringVar(&r.tlsKeyPath, "tls-key", "", "PEM `FILE` with the certificate's private key")
@@ -93,6 +95,9 @@ func (r *gatewayRun) buildServer() (*http.Server, error) {
 func (r *gatewayRun) openConfig() (config gateway.Config, err error) {
 	if config.Timeout = r.clientFlags.timeout; config.Timeout <= 0 {
 		return config, fmt.Errorf("--timeout is %s, expected a positive duration", config.Timeout)
+	}
+	if config.QueueTime = r.queueTime; r.queueTime < 0 {
+		return config, fmt.Errorf("--queue-time is %s, expected a positive duration", r.queueTime)
 	}
 	if config.Tokens, err = gateway.ReadTokens(r.tokenPath); err != nil {
 		return config, err

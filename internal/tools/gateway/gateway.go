@@ -20,7 +20,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -42,6 +41,8 @@ type Config struct {
 	Tokens Tokens
 	// Timeout bounds the wait for the ledger in one request.
 	Timeout time.Duration
+	// QueueTime, unless it is 0, is how long a payment without a deadline of its own waits for funds.
+	QueueTime time.Duration
 	// Registerer receives the metrics, unless it is nil.
 	Registerer prometheus.Registerer
 }
@@ -52,8 +53,8 @@ type gateway struct {
 	answers      *answerQueue
 	requestCount atomic.Uint64
 	parseBudget  *semaphore.Weighted
-	// assets and ownAccounts cache what never changes on the ledger: an asset's decimal places and an account's owner.
-	assets      atomic.Pointer[[]types.Asset]
+	directory    directoryCache
+	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
 }
 
@@ -86,6 +87,7 @@ var routes = []route{
 	{"POST /v1/messages", nil, (*gateway).handleMessage},
 	{"POST /v1/payments", nil, (*gateway).handlePayment},
 	{"GET /v1/payments", []string{"reference"}, (*gateway).handlePaymentLookup},
+	{"POST /v1/cancellations", []string{"reference"}, (*gateway).handleCancellation},
 	{"GET /v1/receipt", []string{"reference"}, (*gateway).handleReceipt},
 	{"GET /v1/statement", []string{"account", "start", "end", "format"}, (*gateway).handleStatement},
 	{"GET /v1/notifications", []string{"cursor", "format"}, (*gateway).handleNotifications},
@@ -94,7 +96,6 @@ var routes = []route{
 // NewHandler returns the HTTP interface that openapi.json describes.
 func NewHandler(config Config) http.Handler {
 	g, mux := &gateway{Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer), parseBudget: semaphore.NewWeighted(maxParsedBytes)}, http.NewServeMux()
-	g.assets.Store(new([]types.Asset))
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			startTime := time.Now()
@@ -132,7 +133,7 @@ func (g *gateway) serveRoute(r route, request *http.Request) (response, error) {
 }
 
 func newJSONResponse(statusCode int, value any) response {
-	body, _ := json.Marshal(value) // The values have only strings and booleans.
+	body, _ := json.Marshal(value) // The values have only strings, booleans and times before the year 10000.
 	return response{statusCode: statusCode, contentType: jsonType, body: append(body, '\n')}
 }
 

@@ -6,15 +6,9 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// maxConcurrentLookups bounds the lookups of one status request.
-const maxConcurrentLookups = 16
 
 func readBody(request *http.Request, maxBytes int64) (data []byte, err error) {
 	if request.ContentLength <= maxBytes {
@@ -56,23 +50,33 @@ func (g *gateway) handleMessage(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	ctx, results := request.Context(), make([]client.Result, len(message.Transactions))
-	if message.IsStatusRequest {
-		var lookups errgroup.Group
-		lookups.SetLimit(maxConcurrentLookups)
-		for index := range results {
-			lookups.Go(func() error {
-				results[index] = g.findResult(ctx, message.Transactions[index].Reference)
-				return nil
-			})
-		}
-		_ = lookups.Wait() // A failed lookup is an unknown result.
-	} else {
-		transfers, err := g.prepareTransfers(ctx, func(assets []types.Asset) ([]types.Transfer, error) { return message.ListTransfers(g.Agents, assets) })
+	ctx, answer := request.Context(), response{contentType: xmlType}
+	switch message.Purpose {
+	case iso20022.StatusPurpose:
+		answer.body = message.EncodeStatusReport(g.findResults(ctx, listReferences(message)), time.Now())
+	case iso20022.CancellationPurpose:
+		answer.body = message.EncodeResolution(g.cancelPayments(ctx, listReferences(message)), time.Now())
+	case iso20022.PaymentPurpose:
+		transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
+			return message.ListTransfers(directory, g.getDefaultDeadline())
+		})
 		if err != nil {
 			return response{}, err
 		}
-		results = g.settleTransfers(ctx, transfers)
+		results := g.settleTransfers(ctx, transfers)
+		for index := range results {
+			results[index] = iso20022.RecognizeRepeat(&transfers[index], results[index])
+			g.metrics.recordResult(&results[index])
+		}
+		answer.body = message.EncodeStatusReport(results, time.Now())
 	}
-	return response{contentType: xmlType, body: message.EncodeStatusReport(results, time.Now())}, nil
+	return answer, nil
+}
+
+func listReferences(message *iso20022.Message) []string {
+	references := make([]string, len(message.Transactions))
+	for index := range references {
+		references[index] = message.Transactions[index].Reference
+	}
+	return references
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -18,7 +19,11 @@ import (
 
 const maxPaymentBytes = 4096
 
-var paymentFields = []string{"reference", "debit_account", "credit_account", "amount", "asset"}
+var (
+	requiredFields = []string{"reference", "debit_account", "credit_account", "amount", "asset"}
+	booleanFields  = []string{"wait", "reserve"}
+	paymentFields  = slices.Concat(requiredFields, []string{"credit_firm", "deadline", "end_to_end_id", "message_hash"}, booleanFields)
+)
 
 // paymentReport is the JSON form of a result. The fields from Position on are those of the receipt.
 type paymentReport struct {
@@ -31,6 +36,8 @@ type paymentReport struct {
 	CreditAccount string `json:"credit_account,omitempty"`
 	Amount        string `json:"amount,omitempty"`
 	Asset         string `json:"asset,omitempty"`
+	// Deadline is set while the payment waits.
+	Deadline time.Time `json:"deadline,omitzero"`
 }
 
 // decodePayment reads tokens, because json.Unmarshal would take the last of two amounts.
@@ -47,13 +54,20 @@ func decodePayment(data []byte) (map[string]string, error) {
 		if !slices.Contains(paymentFields, name) || fields[name] != "" {
 			return nil, fmt.Errorf("the field %.40q is unknown or repeated; expected only %q", name, paymentFields)
 		}
+		if slices.Contains(booleanFields, name) {
+			isSet, isBoolean := value.(bool)
+			if !isBoolean {
+				return nil, fmt.Errorf("%s is not true or false, without quotes", name)
+			}
+			text = strconv.FormatBool(isSet)
+		}
 		// The decoder replaces invalid UTF-8, which would make two references equal.
 		if fields[name] = text; text == "" || strings.ContainsRune(text, unicode.ReplacementChar) {
 			return nil, fmt.Errorf("%s is not a non-empty string in UTF-8; write numbers in quotes too", name)
 		}
 	}
-	if index := slices.IndexFunc(paymentFields, func(name string) bool { return fields[name] == "" }); index >= 0 {
-		return nil, fmt.Errorf("%s is missing", paymentFields[index])
+	if index := slices.IndexFunc(requiredFields, func(name string) bool { return fields[name] == "" }); index >= 0 {
+		return nil, fmt.Errorf("%s is missing", requiredFields[index])
 	}
 	return fields, nil
 }
@@ -66,18 +80,47 @@ func parseAccountID(name, text string) (types.AccountID, error) {
 	return types.AccountID(id), nil
 }
 
-func buildTransfer(fields map[string]string, assets []types.Asset) (transfer types.Transfer, err error) {
+// buildOptions lets a payment that has neither deadline nor wait do so until defaultDeadline, unless that is zero.
+func buildOptions(fields map[string]string, firms []client.Firm, defaultDeadline time.Time) (types.RowOptions, error) {
+	optional := types.OptionalFields{CanWait: fields["wait"] == "true", Reserves: fields["reserve"] == "true", EndToEndID: fields["end_to_end_id"]}
+	if name := fields["credit_firm"]; name != "" {
+		index := slices.IndexFunc(firms, func(firm client.Firm) bool { return firm.Name == name })
+		if index < 0 {
+			return types.RowOptions{}, fmt.Errorf("credit_firm is %.40q: %w firm", name, iso20022.ErrNotInDirectory)
+		}
+		optional.CreditFirm = &firms[index].ID
+	}
+	if text := fields["deadline"]; text != "" {
+		deadline, err := time.Parse(time.RFC3339, text)
+		if err != nil || deadline.UnixMilli() <= 0 {
+			return types.RowOptions{}, fmt.Errorf("deadline is %.40q, expected an RFC 3339 time after 1970, such as 2027-01-31T17:00:00Z", text)
+		}
+		optional.Deadline = types.Time(deadline.UnixMilli())
+	} else if !defaultDeadline.IsZero() && fields["wait"] != "false" {
+		optional.Deadline, optional.CanWait = types.Time(defaultDeadline.UnixMilli()), true
+	}
+	if text := fields["message_hash"]; text != "" {
+		if err := optional.MessageHash.UnmarshalText([]byte(text)); err != nil {
+			return types.RowOptions{}, fmt.Errorf("message_hash: %w", err)
+		}
+	}
+	return types.NewRowOptions(optional)
+}
+
+func buildTransfer(fields map[string]string, directory *iso20022.Directory, defaultDeadline time.Time) (transfer types.Transfer, err error) {
 	if transfer.Debit, err = parseAccountID("debit_account", fields["debit_account"]); err != nil {
 		return transfer, err
 	}
 	if transfer.Credit, err = parseAccountID("credit_account", fields["credit_account"]); err != nil {
 		return transfer, err
 	}
-	index := slices.IndexFunc(assets, func(asset types.Asset) bool { return asset.GetCode() == fields["asset"] })
-	if index < 0 {
-		return transfer, fmt.Errorf("asset is %.40q: %w", fields["asset"], iso20022.ErrUnknownAsset)
+	if transfer.Asset, err = directory.FindAsset(fields["asset"]); err != nil {
+		return transfer, fmt.Errorf("asset is %.40q: %w", fields["asset"], err)
 	}
-	transfer.Asset, transfer.Reference = assets[index], fields["reference"]
+	if transfer.Options, err = buildOptions(fields, directory.Firms, defaultDeadline); err != nil {
+		return transfer, err
+	}
+	transfer.Reference = fields["reference"]
 	if transfer.Amount, err = transfer.Asset.ParseAmount(fields["amount"]); err != nil {
 		return transfer, err
 	}
@@ -93,12 +136,18 @@ func newPaymentResponse(reference string, result client.Result) response {
 		}
 	case outcome.Action != nil:
 		report.Status, statusCode = client.StatusRefused, http.StatusConflict
-		report.Detail = "an action or a posted group has the reference, with the status " + result.Status
+		report.Detail = "an action or a posted instruction has the reference, with the status " + result.Status
 	default:
 		transfer := &outcome.Transfer
 		report.Position = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index})
 		report.DebitAccount, report.CreditAccount = fmt.Sprint(transfer.Debit), fmt.Sprint(transfer.Credit)
 		report.Amount, report.Asset = transfer.Asset.FormatAmount(transfer.Amount), transfer.Asset.GetCode()
+		if result.IsOpen() {
+			report.Deadline, statusCode = transfer.Options.GetFields().Deadline.ToTime().UTC(), http.StatusAccepted
+		}
+		if result.Err != nil {
+			report.Detail = result.Err.Error()
+		}
 	}
 	return newJSONResponse(statusCode, report)
 }
@@ -112,14 +161,16 @@ func (g *gateway) handlePayment(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, newBadRequestError("%w", err)
 	}
-	transfers, err := g.prepareTransfers(request.Context(), func(assets []types.Asset) ([]types.Transfer, error) {
-		transfer, err := buildTransfer(fields, assets)
+	transfers, err := g.prepareTransfers(request.Context(), func(directory *iso20022.Directory) ([]types.Transfer, error) {
+		transfer, err := buildTransfer(fields, directory, g.getDefaultDeadline())
 		return []types.Transfer{transfer}, err
 	})
 	if err != nil {
 		return response{}, err
 	}
-	return newPaymentResponse(fields["reference"], g.settleTransfers(request.Context(), transfers)[0]), nil
+	result := g.settleTransfers(request.Context(), transfers)[0]
+	g.metrics.recordResult(&result)
+	return newPaymentResponse(fields["reference"], result), nil
 }
 
 func readReference(request *http.Request) (string, error) {
@@ -136,6 +187,14 @@ func (g *gateway) handlePaymentLookup(request *http.Request) (response, error) {
 		return response{}, err
 	}
 	return newPaymentResponse(reference, g.findResult(request.Context(), reference)), nil
+}
+
+func (g *gateway) handleCancellation(request *http.Request) (response, error) {
+	reference, err := readReference(request)
+	if err != nil {
+		return response{}, err
+	}
+	return newPaymentResponse(reference, g.cancelPayments(request.Context(), []string{reference})[0]), nil
 }
 
 func (g *gateway) handleReceipt(request *http.Request) (response, error) {

@@ -19,15 +19,18 @@ import (
 const maxStatementEntries = 100_000
 
 type entryReport struct {
-	Position     string    `json:"position"`
-	Time         time.Time `json:"time"`
-	Account      string    `json:"account"`
-	Direction    string    `json:"direction"`
-	Amount       string    `json:"amount"`
-	Asset        string    `json:"asset"`
-	Counterparty string    `json:"counterparty,omitempty"`
-	Firm         string    `json:"firm"`
-	Reference    string    `json:"reference"`
+	Position     string     `json:"position"`
+	Time         time.Time  `json:"time"`
+	Account      string     `json:"account"`
+	Direction    string     `json:"direction"`
+	Amount       string     `json:"amount"`
+	Asset        string     `json:"asset"`
+	Counterparty string     `json:"counterparty,omitempty"`
+	Firm         string     `json:"firm"`
+	Reference    string     `json:"reference"`
+	EndToEndID   string     `json:"end_to_end_id,omitempty"`
+	MessageHash  types.Hash `json:"message_hash,omitzero"`
+	TradeID      string     `json:"trade_id,omitempty"`
 }
 
 func convertEntries(entries []client.Entry) []entryReport {
@@ -36,7 +39,7 @@ func convertEntries(entries []client.Entry) []entryReport {
 		reports[index] = entryReport{
 			Position: iso20022.FormatPosition(entry.Position), Time: entry.Time.UTC(), Account: fmt.Sprint(entry.Account),
 			Direction: (&types.Entry{IsDebit: entry.IsDebit}).GetDirection(), Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(),
-			Firm: entry.Firm, Reference: entry.Reference,
+			Firm: entry.Firm, Reference: entry.Reference, EndToEndID: entry.EndToEndID, MessageHash: entry.MessageHash, TradeID: entry.TradeID,
 		}
 		if entry.Counterparty != nil {
 			reports[index].Counterparty = fmt.Sprint(*entry.Counterparty)

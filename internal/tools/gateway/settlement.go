@@ -2,29 +2,28 @@ package gateway
 
 import (
 	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// prepareTransfers calls build with the ledger's assets, and checks that the firm owns each debit account. The ledger would
+// maxConcurrentLookups bounds the lookups of one request.
+const maxConcurrentLookups = 16
+
+// prepareTransfers is buildTransfers, and checks that the firm owns each debit account. The ledger would
 // reject another firm's too, but would use up the UETR, which the firm may need for its own leg of that payment.
-func (g *gateway) prepareTransfers(ctx context.Context, build func([]types.Asset) ([]types.Transfer, error)) ([]types.Transfer, error) {
-	transfers, err := build(*g.assets.Load())
-	if errors.Is(err, iso20022.ErrUnknownAsset) {
-		assets, listErr := g.Client.ListAssets(ctx)
-		if listErr != nil {
-			return nil, fmt.Errorf("list the assets: %w", listErr)
-		}
-		g.assets.Store(&assets)
-		transfers, err = build(assets)
-	}
+func (g *gateway) prepareTransfers(ctx context.Context, build func(*iso20022.Directory) ([]types.Transfer, error)) ([]types.Transfer, error) {
+	transfers, err := g.buildTransfers(ctx, build)
 	if err != nil {
-		return nil, newBadRequestError("%w", err)
+		return nil, err
 	}
 	for index := range transfers {
 		if err := g.checkOwnership(ctx, transfers[index].Debit); err != nil {
@@ -82,9 +81,6 @@ func (g *gateway) settleTransfers(ctx context.Context, transfers []types.Transfe
 		<-t.granted
 		g.answers.passTurn()
 	}
-	for index := range results {
-		g.metrics.recordResult(&results[index])
-	}
 	return results
 }
 
@@ -95,4 +91,69 @@ func (g *gateway) findResult(ctx context.Context, reference string) client.Resul
 		return client.Result{Status: client.StatusUnknown, Err: err}
 	}
 	return result
+}
+
+// findResults is findResult for each of references.
+func (g *gateway) findResults(ctx context.Context, references []string) []client.Result {
+	results := make([]client.Result, len(references))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxConcurrentLookups)
+	for index, reference := range references {
+		lookups.Go(func() error {
+			results[index] = g.findResult(ctx, reference)
+			return nil
+		})
+	}
+	_ = lookups.Wait() // A failed lookup is an unknown result.
+	return results
+}
+
+// getDefaultDeadline returns the deadline of a payment that has none of its own, or the zero time.
+func (g *gateway) getDefaultDeadline() time.Time {
+	if g.QueueTime == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(g.QueueTime)
+}
+
+// cancelPayments cancels those of the payments with references that wait, and returns the latest result of each payment.
+// Err of one that is still open says why.
+func (g *gateway) cancelPayments(ctx context.Context, references []string) []client.Result {
+	payments := g.findResults(ctx, references)
+	var requests []client.ActionRequest
+	var openIndexes []int
+	for index := range payments {
+		if payments[index].IsOpen() {
+			// A second cancellation changes nothing, so each attempt can have a new reference, and a failed one blocks no other.
+			cancellation := &action.CancelInstruction{Firm: payments[index].GetOutcome().Firm, Reference: references[index]}
+			requests, openIndexes = append(requests, client.ActionRequest{Reference: "cancel/" + rand.Text(), Action: cancellation}), append(openIndexes, index)
+		}
+	}
+	if len(requests) == 0 {
+		return payments
+	}
+	cancellations, err := g.Client.ExecuteActions(ctx, g.Firm, requests)
+	var watches sync.WaitGroup
+	for offset, index := range openIndexes {
+		if payments[index].Err = err; err == nil {
+			payments[index].Err = getCancellationError(&cancellations[offset])
+		}
+		if payments[index].Err == nil {
+			watches.Add(1)
+			g.Client.WatchEnd(ctx, payments[index], func(end client.Result, err error) {
+				payments[index], payments[index].Err = end, err
+				watches.Done()
+			})
+		}
+	}
+	watches.Wait()
+	return payments
+}
+
+// getCancellationError returns nil if cancellation shows that a payment which was open has ended.
+func getCancellationError(cancellation *client.Result) error {
+	if cancellation.Err != nil || cancellation.Status == types.StatusWithdrawn.String() || cancellation.Status == types.StatusNotFound.String() {
+		return cancellation.Err
+	}
+	return fmt.Errorf("its cancellation has the status %s", cancellation.Status)
 }

@@ -4,8 +4,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -55,12 +57,23 @@ func newEntry(entry *client.Entry) (*element, error) {
 			code = "RETURN"
 		}
 	}
-	position := FormatPosition(entry.Position)
+	position, endToEndID := FormatPosition(entry.Position), entry.EndToEndID
+	var details []string
+	if !entry.MessageHash.IsZero() {
+		details = append(details, "message_hash="+entry.MessageHash.String())
+	}
+	if entry.TradeID != "" {
+		details = append(details, "trade_id="+strconv.Quote(entry.TradeID))
+	}
+	if utf8.RuneCountInString(endToEndID) > maxIDLength {
+		details, endToEndID = append(details, "end_to_end_id="+endToEndID), ""
+	}
 	return newElement("Ntry",
 		newText("NtryRef", position+":"+direction[:1]), amount, newText("CdtDbtInd", direction), newText("Sts/Cd", "BOOK"),
 		newText("BookgDt/DtTm", formatTime(entry.Time)), newText("ValDt/DtTm", formatTime(entry.Time)), newText("AcctSvcrRef", position),
 		newText("BkTxCd/Prtry/Cd", code),
-		newElement("NtryDtls/TxDtls", newText("Refs/UETR", uetr), counterparty, newText("RmtInf/Ustrd", entry.Reference)),
+		newElement("NtryDtls/TxDtls", newElement("Refs", newText("EndToEndId", endToEndID), newText("UETR", uetr)), counterparty,
+			newText("RmtInf/Ustrd", entry.Reference), newText("AddtlTxInf", strings.Join(details, " "))),
 		newText("AddtlNtryInf", entry.Firm)), err
 }
 

@@ -2,26 +2,33 @@ package iso20022
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/big"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const maxIDLength = 35
 
-// ErrUnknownAsset means that a list of assets lacks the asset of a payment.
-var ErrUnknownAsset = errors.New("the ledger has no such asset")
+// Purpose is what a message asks for.
+type Purpose int
+
+// The purposes. Only the transactions of a payment message have more than identifiers.
+const (
+	PaymentPurpose Purpose = iota
+	StatusPurpose
+	CancellationPurpose
+)
 
 // messageKind names the elements that differ among the supported messages.
 type messageKind struct {
+	purpose               Purpose
 	rootName, transaction string
 	// idPrefix precedes InstrId, EndToEndId, TxId and UETR.
 	idPrefix string
@@ -33,26 +40,31 @@ const returnType = "pacs.004"
 
 var (
 	messageKinds = map[string]messageKind{
-		"pacs.008": {"FIToFICstmrCdtTrf", "CdtTrfTxInf", "PmtId/", "IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"},
-		"pacs.009": {"FICdtTrf", "CdtTrfTxInf", "PmtId/", "IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"},
-		returnType: {"PmtRtr", "TxInf", "Orgnl", "RtrdIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"},
-		"pacs.028": {"FIToFIPmtStsReq", "TxInf", "Orgnl", "", ""},
+		"pacs.008": {PaymentPurpose, "FIToFICstmrCdtTrf", "CdtTrfTxInf", "PmtId/", "IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"},
+		"pacs.009": {PaymentPurpose, "FICdtTrf", "CdtTrfTxInf", "PmtId/", "IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"},
+		returnType: {PaymentPurpose, "PmtRtr", "TxInf", "Orgnl", "RtrdIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"},
+		"pacs.028": {StatusPurpose, "FIToFIPmtStsReq", "TxInf", "Orgnl", "", ""},
+		"camt.056": {CancellationPurpose, "FIToFIPmtCxlReq", "TxInf", "Orgnl", "", ""},
 	}
 	definitionPattern = regexp.MustCompile(`^([a-z]{4}\.\d{3})\.\d{3}\.\d{2}$`)
 	decimalPattern    = regexp.MustCompile(`^\d{1,30}(\.\d{1,30})?$`)
 )
 
-// Message is a pacs.008, pacs.009, pacs.004 or pacs.028 that has been read.
+// Message is a pacs.008, pacs.009, pacs.004, pacs.028 or camt.056 that has been read.
 type Message struct {
 	ID string
 	// Definition is the type and version, such as pacs.009.001.08.
-	Definition string
-	// IsStatusRequest says that the transactions have only identifiers, and pay nothing.
-	IsStatusRequest bool
-	Transactions    []Transaction
+	Definition   string
+	Purpose      Purpose
+	Transactions []Transaction
+
+	// hash is the SHA-256 of the bytes that were read.
+	hash types.Hash
+	// assigner and assignee are the parties of a cancellation request.
+	assigner, assignee party
 }
 
-// Transaction is one payment, return or status request of a message.
+// Transaction is one payment, return or request of a message.
 type Transaction struct {
 	Line int
 	// Reference is the ledger's identity of the transaction.
@@ -63,6 +75,11 @@ type Transaction struct {
 	originalID, originalDefinition string
 	debitAgent, creditAgent        string
 	amount, currency               string
+	// date is IntrBkSttlmDt, and deadline the earliest time of SttlmTmReq. Either may be zero.
+	date     string
+	deadline time.Time
+	// investigation is the case of a cancellation request, or zero.
+	investigation investigation
 }
 
 // messageReader keeps the first refusal, so that its methods need no error results.
@@ -118,22 +135,20 @@ func ReadMessage(data []byte, now time.Time) (*Message, error) {
 	if len(roots) != 1 {
 		return nil, fmt.Errorf("the input has %d messages in a namespace that starts with %s, expected 1", len(roots), namespacePrefix)
 	}
-	message := &Message{Definition: strings.TrimPrefix(roots[0].name.Space, namespacePrefix)}
+	message := &Message{Definition: strings.TrimPrefix(roots[0].name.Space, namespacePrefix), hash: crypto.HashBytes(data)}
 	messageType := definitionPattern.ReplaceAllString(message.Definition, "$1")
 	r := &messageReader{messageKind: messageKinds[messageType], root: roots[0], isReturn: messageType == returnType, today: now.Format(time.DateOnly)}
 	if r.rootName != r.root.name.Local {
-		return nil, fmt.Errorf("line %d: %.40s: the message %.40q is not supported; expected pacs.008, pacs.009, pacs.004 or pacs.028",
+		return nil, fmt.Errorf("line %d: %.40s: the message %.40q is not supported; expected pacs.008, pacs.009, pacs.004, pacs.028 or camt.056",
 			r.root.line, r.root.name.Local, message.Definition)
 	}
-	r.header, message.IsStatusRequest = r.findElement(r.root, "GrpHdr"), r.amount == ""
-	if message.ID = r.readText(r.header, "MsgId", maxIDLength); message.ID == "" {
-		r.recordRefusal(r.root, "GrpHdr/MsgId is missing")
+	if message.Purpose = r.purpose; r.purpose != StatusPurpose {
+		r.checkCopyMark(document)
 	}
-	if !message.IsStatusRequest {
-		r.checkSettlementMethod(document)
-	}
-	if r.readTransactions(message); r.err == nil && !message.IsStatusRequest {
-		r.checkTotals(message.Transactions)
+	if r.purpose == CancellationPurpose {
+		r.readCancellationRequest(message)
+	} else {
+		r.readTransactions(message)
 	}
 	if r.err != nil {
 		return nil, r.err
@@ -142,7 +157,7 @@ func ReadMessage(data []byte, now time.Time) (*Message, error) {
 }
 
 // checkSettlementMethod refuses a message that describes a payment without asking for its settlement.
-func (r *messageReader) checkSettlementMethod(document *element) {
+func (r *messageReader) checkSettlementMethod() {
 	switch method := r.readText(r.header, "SttlmInf/SttlmMtd", maxIDLength); method {
 	case "CLRG", "INDA", "INGA":
 	case "COVE":
@@ -153,6 +168,9 @@ func (r *messageReader) checkSettlementMethod(document *element) {
 	if isGroupReturn := r.readText(r.header, "GrpRtr", maxIDLength); isGroupReturn == "true" || isGroupReturn == "1" {
 		r.recordRefusal(r.header, "GrpRtr is not supported; list each returned payment")
 	}
+}
+
+func (r *messageReader) checkCopyMark(document *element) {
 	for _, header := range document.listOutermost(func(e *element) bool { return e.name.Local == "AppHdr" }) {
 		if mark := r.readText(header, "CpyDplct", maxIDLength); mark != "" && mark != "DUPL" {
 			r.recordRefusal(header, "CpyDplct is %q, expected DUPL or none; a copy is for information and moves no money", mark)
@@ -161,17 +179,30 @@ func (r *messageReader) checkSettlementMethod(document *element) {
 }
 
 func (r *messageReader) readTransactions(message *Message) {
-	elements := r.root.listChildren(r.transaction)
-	if len(elements) == 0 || len(elements) > maxTransactionCount {
-		r.recordRefusal(r.root, "the message has %d %s, expected 1 to %d", len(elements), r.transaction, maxTransactionCount)
+	r.header = r.findElement(r.root, "GrpHdr")
+	if message.ID = r.readText(r.header, "MsgId", maxIDLength); message.ID == "" {
+		r.recordRefusal(r.root, "GrpHdr/MsgId is missing")
+		return
 	}
 	// What each transaction inherits is read once, so that the time stays linear in the size of the message.
-	defaults := Transaction{originalID: message.ID, originalDefinition: message.Definition}
-	if message.IsStatusRequest {
-		defaults = Transaction{}
+	var defaults Transaction
+	if r.purpose == StatusPurpose {
 		r.readOriginalMessage(r.findElement(r.root, "OrgnlGrpInf"), &defaults)
 	} else {
+		defaults.originalID, defaults.originalDefinition = message.ID, message.Definition
+		r.checkSettlementMethod()
 		r.readSharedFields(r.header, &defaults)
+	}
+	if r.appendTransactions(message, r.root, defaults); r.err == nil && r.purpose == PaymentPurpose {
+		r.checkTotals(message.Transactions)
+	}
+}
+
+// appendTransactions adds those of parent to message.
+func (r *messageReader) appendTransactions(message *Message, parent *element, defaults Transaction) {
+	elements := parent.listChildren(r.transaction)
+	if count := len(message.Transactions) + len(elements); len(elements) == 0 || count > maxTransactionCount {
+		r.recordRefusal(parent, "it has %d %s, expected 1 to %d in the whole message", len(elements), r.transaction, maxTransactionCount)
 	}
 	lineByReference := map[string]int{}
 	for _, e := range elements {
@@ -179,8 +210,8 @@ func (r *messageReader) readTransactions(message *Message) {
 			return
 		}
 		transaction := defaults
-		if r.readIdentifiers(e, &transaction); message.IsStatusRequest {
-			r.readStatusRequest(e, &transaction)
+		if r.readIdentifiers(e, &transaction); r.purpose != PaymentPurpose {
+			r.readRequest(e, &transaction)
 		} else {
 			r.readPayment(e, &transaction)
 			if firstLine, isRepeated := lineByReference[transaction.Reference]; isRepeated {
@@ -210,7 +241,9 @@ func (r *messageReader) readOriginalMessage(original *element, transaction *Tran
 	}
 }
 
-func (r *messageReader) readStatusRequest(e *element, transaction *Transaction) {
+// readRequest reads a request for the status or the cancellation of a payment or a return.
+func (r *messageReader) readRequest(e *element, transaction *Transaction) {
+	r.readInvestigation(e, transaction)
 	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
 		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
 	}
@@ -224,12 +257,32 @@ func (r *messageReader) readPayment(e *element, transaction *Transaction) {
 	if r.readSharedFields(e, transaction); transaction.debitAgent == "" || transaction.creditAgent == "" {
 		r.recordRefusal(e, "InstgAgt or InstdAgt is missing, here and in GrpHdr; they select the debit and the credit account")
 	}
-	if request := r.findElement(e, "SttlmTmReq"); request != nil {
-		r.recordRefusal(request, "a settlement time or deadline is not supported; the ledger settles at once")
-	}
+	r.readDeadline(r.findElement(e, "SttlmTmReq"), transaction)
 	transaction.amount, transaction.currency = r.readAmount(e, r.amount)
 	if !currencyPattern.MatchString(transaction.currency) {
 		r.recordRefusal(e, "Ccy of %s is %.20q, expected a currency of three upper-case letters", r.amount, transaction.currency)
+	}
+}
+
+// readDeadline takes the earliest of the times by which the payment must settle or be rejected. request may be nil.
+func (r *messageReader) readDeadline(request *element, transaction *Transaction) {
+	if e := r.findElement(request, "FrTm"); e != nil {
+		r.recordRefusal(e, "an earliest settlement time is not supported; send the message at that time")
+	}
+	for _, name := range []string{"CLSTm", "TillTm", "RjctTm"} {
+		e := r.findElement(request, name)
+		if e == nil {
+			continue
+		}
+		deadline, err := time.Parse(time.RFC3339, transaction.date+"T"+e.getText())
+		switch {
+		case transaction.date == "":
+			r.recordRefusal(e, "IntrBkSttlmDt is missing, so the day of this time is unknown")
+		case err != nil || deadline.UnixMilli() <= 0:
+			r.recordRefusal(e, "%.40q is not a time after 1970 with its offset from UTC, such as 17:00:00Z or 18:00:00+01:00", e.getText())
+		case transaction.deadline.IsZero() || deadline.Before(transaction.deadline):
+			transaction.deadline = deadline
+		}
 	}
 }
 
@@ -249,8 +302,9 @@ func (r *messageReader) readSharedFields(parent *element, transaction *Transacti
 		if _, err := time.Parse(time.DateOnly, date); err != nil {
 			r.recordRefusal(e, "%q is not a date of the form YYYY-MM-DD", date)
 		} else if date > r.today {
-			r.recordRefusal(e, "%s is after today, %s; the ledger settles at once, so send the message on that day", date, r.today)
+			r.recordRefusal(e, "%s is after today, %s; the ledger settles as soon as it can, so send the message on that day", date, r.today)
 		}
+		transaction.date = date
 	}
 }
 
@@ -310,41 +364,4 @@ func (r *messageReader) checkTotals(transactions []Transaction) {
 			r.recordRefusal(r.header, "%s is %s, which is not the sum of the transactions", name, total)
 		}
 	}
-}
-
-// ListTransfers returns the transfer of each transaction, from the instructing to the instructed agent.
-func (m *Message) ListTransfers(agents Agents, assets []types.Asset) ([]types.Transfer, error) {
-	if m.IsStatusRequest {
-		return nil, fmt.Errorf("the message is a status request, %s, and holds no payment", m.Definition)
-	}
-	transfers := make([]types.Transfer, len(m.Transactions))
-	for index := range m.Transactions {
-		var err error
-		if transfers[index], err = m.Transactions[index].buildTransfer(agents, assets); err != nil {
-			return nil, fmt.Errorf("line %d: %w", m.Transactions[index].Line, err)
-		}
-	}
-	return transfers, nil
-}
-
-func (t *Transaction) buildTransfer(agents Agents, assets []types.Asset) (transfer types.Transfer, err error) {
-	var hasDebit, hasCredit bool
-	transfer.Debit, hasDebit = agents[t.debitAgent][t.currency]
-	transfer.Credit, hasCredit = agents[t.creditAgent][t.currency]
-	assetIndex := slices.IndexFunc(assets, func(asset types.Asset) bool { return asset.GetCode() == t.currency })
-	switch {
-	case !hasDebit:
-		return transfer, fmt.Errorf("InstgAgt: the agents file has no %s account of %q", t.currency, t.debitAgent)
-	case !hasCredit:
-		return transfer, fmt.Errorf("InstdAgt: the agents file has no %s account of %q", t.currency, t.creditAgent)
-	case transfer.Debit == transfer.Credit:
-		return transfer, fmt.Errorf("InstgAgt and InstdAgt both have the account %d, so the transfer would move nothing", transfer.Debit)
-	case assetIndex < 0:
-		return transfer, fmt.Errorf("the attribute Ccy is %s: %w", t.currency, ErrUnknownAsset)
-	}
-	transfer.Asset, transfer.Reference = assets[assetIndex], t.Reference
-	if transfer.Amount, err = transfer.Asset.ParseAmount(t.amount); err != nil {
-		return transfer, err
-	}
-	return transfer, transfer.Validate()
 }

@@ -1,12 +1,14 @@
 package iso20022
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -22,7 +24,8 @@ var (
 	samplePayment = string(chaintest.Must(os.ReadFile("../../../examples/gateway/pacs.009.xml")))
 	sampleReturn  = editPayment("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>R-1</RtrId>",
 		"</PmtId>", "", "UETR", "OrgnlUETR", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt")
-	sampleAgents = Agents{"AAAAGB2LXXX": {"USD": 101, "JPY": 104}, "USABA/011": {"USD": 101}, "BBBBUS33XXX": {"USD": 201, "JPY": 204}}
+	sampleCancellation = string(chaintest.Must(os.ReadFile("../../../examples/gateway/camt.056.xml")))
+	sampleAgents       = Agents{"AAAAGB2LXXX": {"USD": 101, "JPY": 104}, "USABA/011": {"USD": 101}, "BBBBUS33XXX": {"USD": 201, "JPY": 204}}
 )
 
 func editPayment(replacements ...string) string {
@@ -35,12 +38,16 @@ func wrapPayment(prefix, suffix string) string {
 
 func addToHeader(elements string) string { return editPayment("</GrpHdr>", elements+"</GrpHdr>") }
 
+func requestTimes(elements string) string {
+	return editPayment("<InstgAgt>", "<IntrBkSttlmDt>2027-01-09</IntrBkSttlmDt><SttlmTmReq>"+elements+"</SttlmTmReq><InstgAgt>")
+}
+
 func readTransfers(text string) ([]types.Transfer, error) {
 	message, err := ReadMessage([]byte(text), sampleTime)
 	if err != nil {
 		return nil, err
 	}
-	return message.ListTransfers(sampleAgents, []types.Asset{usd})
+	return message.ListTransfers(&Directory{Agents: sampleAgents, Assets: []types.Asset{usd}}, time.Time{})
 }
 
 func TestEquivalentMessagesGiveTheSameTransfer(t *testing.T) {
@@ -58,6 +65,7 @@ func TestEquivalentMessagesGiveTheSameTransfer(t *testing.T) {
 		"totals and date":     addToHeader(`<CtrlSum>1250</CtrlSum><TtlIntrBkSttlmAmt Ccy="USD">1250.0</TtlIntrBkSttlmAmt><IntrBkSttlmDt>2027-01-09Z</IntrBkSttlmDt>`),
 		"cover":               editPayment("</Cdtr>", `</Cdtr><UndrlygCstmrCdtTrf><InstdAmt Ccy="EUR">7</InstdAmt></UndrlygCstmrCdtTrf>`),
 	} {
+		expected.Options = chaintest.Must(types.NewRowOptions(types.OptionalFields{EndToEndID: "INV-1001", MessageHash: sha256.Sum256([]byte(text))}))
 		if transfers, err := readTransfers(text); err != nil || len(transfers) != 1 || transfers[0] != expected {
 			t.Errorf("%s: the transfers are %v with error %v, expected %v", name, transfers, err, expected)
 		}
@@ -79,7 +87,12 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		"64 levels":                               strings.Repeat("<a>", maxDepth+1),
 		"limit of 33554432 bytes":                 strings.Repeat(" ", MaxMessageBytes+1),
 		"expected 1 to 10000":                     editPayment(transaction, strings.Repeat("<CdtTrfTxInf/>", maxTransactionCount+1)),
-		`"camt.056.001.08" is not supported`:      editPayment("pacs.009", "camt.056"),
+		`"camt.053.001.08" is not supported`:      editPayment("pacs.009", "camt.053"),
+		"holds no payment":                        sampleCancellation,
+		"GrpCxl":                                  strings.Replace(sampleCancellation, "<TxInf>", "<OrgnlGrpInfAndCxl><GrpCxl>true</GrpCxl></OrgnlGrpInfAndCxl><TxInf>", 1),
+		"TxInf: OrgnlUETR":                        strings.Replace(sampleCancellation, sampleUETR, "", 1),
+		"Undrlyg is missing":                      strings.ReplaceAll(sampleCancellation, "Undrlyg", "Other"),
+		`CpyDplct is "CODU"`:                      "<E><AppHdr><CpyDplct>CODU</CpyDplct></AppHdr>" + sampleCancellation[strings.Index(sampleCancellation, "<Document"):] + "</E>",
 		"advice":                                  editPayment("CLRG", "COVE"),
 		"SttlmMtd is \"\"":                        editPayment("CLRG", ""),
 		`CpyDplct is "copy"`:                      wrapPayment("<E><AppHdr><CpyDplct> copy </CpyDplct></AppHdr>", "</E>"),
@@ -94,7 +107,9 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		"CtrlSum is 1250.01":                      addToHeader("<CtrlSum>1250.01</CtrlSum>"),
 		"TtlIntrBkSttlmAmt is in \"EUR\"":         addToHeader(`<TtlIntrBkSttlmAmt Ccy="EUR">1250</TtlIntrBkSttlmAmt>`),
 		"2027-01-10 is after today":               addToHeader("<IntrBkSttlmDt>2027-01-10</IntrBkSttlmDt>"),
-		"SttlmTmReq":                              editPayment("<Dbtr>", "<SttlmTmReq><RjctTm>12:00:00</RjctTm></SttlmTmReq><Dbtr>"),
+		"IntrBkSttlmDt is missing":                editPayment("<Dbtr>", "<SttlmTmReq><RjctTm>12:00:00Z</RjctTm></SttlmTmReq><Dbtr>"),
+		"with its offset from UTC":                requestTimes("<RjctTm>12:00:00</RjctTm>"),
+		"earliest settlement time":                requestTimes("<FrTm>12:00:00Z</FrTm>"),
 		"IntrBkSttlmAmt: the element is repeated": editPayment("<Dbtr>", `<IntrBkSttlmAmt Ccy="USD">1</IntrBkSttlmAmt><Dbtr>`),
 		"Ccy is repeated":                         editPayment(`Ccy="USD"`, `Ccy="USD" Ccy="JPY"`),
 		"\"1,250\" is not an unsigned":            editPayment("1250.00", "1,250"),
@@ -154,4 +169,29 @@ func FuzzReadMessage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestPaymentWaitsUntilItsEarliestTimeOrElseTheDefault(t *testing.T) {
+	defaultDeadline := sampleTime.Add(time.Minute)
+	for text, expected := range map[string]time.Time{
+		samplePayment: defaultDeadline,
+		requestTimes("<TillTm>17:00:00Z</TillTm><RjctTm>17:30:00.5+01:00</RjctTm>"): sampleTime.Add(4*time.Hour + 30*time.Minute + time.Second/2),
+	} {
+		message := chaintest.Must(ReadMessage([]byte(text), sampleTime))
+		fields := chaintest.Must(message.ListTransfers(&Directory{Agents: sampleAgents, Assets: []types.Asset{usd}}, defaultDeadline))[0].Options.GetFields()
+		if !fields.CanWait || !fields.Deadline.ToTime().Equal(expected) {
+			t.Errorf("the fields are %+v, expected a wait until %s", fields, expected)
+		}
+	}
+}
+
+func TestBICOnTheLedgerSelectsTheDefaultAccountAndThePayee(t *testing.T) {
+	firms := []client.Firm{{BIC: "AAAAGB2LXXX", DefaultAccounts: map[string]types.AccountID{"USD": 7}}, {ID: 1, BIC: "BBBBUS33XXX", DefaultAccounts: map[string]types.AccountID{"USD": 8}}}
+	message := chaintest.Must(ReadMessage([]byte(editPayment("INV-1001", notProvided)), sampleTime))
+	for expectedCredit, agents := range map[types.AccountID]Agents{8: nil, 201: {"BBBBUS33XXX": {"USD": 201}}} {
+		transfer := chaintest.Must(message.ListTransfers(&Directory{Agents: agents, Firms: firms, Assets: []types.Asset{usd}}, time.Time{}))[0]
+		if fields := transfer.Options.GetFields(); transfer.Debit != 7 || transfer.Credit != expectedCredit || *fields.CreditFirm != 1 || fields.EndToEndID != "" {
+			t.Errorf("the transfer is %+v with %+v, expected one from 7 to %d of firm 1, without an end_to_end_id", transfer, fields, expectedCredit)
+		}
+	}
 }

@@ -78,3 +78,22 @@ func TestAmountIsNeverRounded(t *testing.T) {
 		t.Error("an amount of 19 digits was encoded")
 	}
 }
+
+func TestCancellationWithoutAnOutcomeOfThePaymentIsPending(t *testing.T) {
+	message := chaintest.Must(ReadMessage([]byte(sampleCancellation), sampleTime))
+	payer := "<Agt><FinInstnId><BICFI>AAAAGB2LXXX</BICFI></FinInstnId></Agt>"
+	expectContent(t, message.EncodeResolution([]client.Result{{Status: types.StatusWithdrawn.String()}}, sampleTime),
+		"<Assgnmt><Id>ID</Id><Assgnr><Pty><Nm>Zuvaro</Nm></Pty></Assgnr><Assgne>"+payer+"</Assgne><CreDtTm>T</CreDtTm></Assgnmt><Sts><Conf>PDCR</Conf></Sts>"+
+			"<CxlDtls><TxInfAndSts><RslvdCase><Id>CASE-1</Id><Cretr>"+payer+"</Cretr></RslvdCase><OrgnlGrpInf><OrgnlMsgId>MSG-1</OrgnlMsgId>"+
+			"<OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf><OrgnlUETR>"+sampleUETR+"</OrgnlUETR><TxCxlSts>PDCR</TxCxlSts><CxlStsRsnInf><AddtlInf>the payment has no")
+}
+
+func TestEntryHasItsPaymentData(t *testing.T) {
+	longID := strings.Repeat("x", maxIDLength+1)
+	notification := chaintest.Must(EncodeNotification([]client.Entry{
+		{Asset: usd, Reference: sampleUETR, EndToEndID: "<1>", MessageHash: types.Hash{1}}, {Asset: usd, Reference: "r", EndToEndID: longID, TradeID: "T 1"},
+	}, sampleTime))
+	expectContent(t, notification, "<Refs><EndToEndId>&lt;1&gt;</EndToEndId><UETR>"+sampleUETR+"</UETR></Refs>")
+	expectContent(t, notification, "</RmtInf><AddtlTxInf>message_hash="+types.Hash{1}.String()+"</AddtlTxInf>")
+	expectContent(t, notification, "<TxDtls><RmtInf><Ustrd>r</Ustrd></RmtInf><AddtlTxInf>trade_id=&#34;T 1&#34; end_to_end_id="+longID+"<")
+}

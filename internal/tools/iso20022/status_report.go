@@ -25,6 +25,10 @@ var reasonCodes = map[types.Status]string{
 	types.StatusApprovalRequired:  "AM14",
 	types.StatusInsufficientFunds: "AM04",
 	types.StatusGroupFailed:       "ED05",
+	types.StatusPayeeMismatch:     "BE01",
+	types.StatusExpired:           "TM01",
+	types.StatusWithdrawn:         "DS02",
+	types.StatusRevoked:           "DS0G",
 }
 
 // convertResult gives a final status only if the reference has a verified outcome. Any other refusal is
@@ -36,9 +40,11 @@ func convertResult(result *client.Result) (status, reason, detail string) {
 	case outcome == nil:
 		return "PDNG", "", fmt.Sprintf("no outcome is known; send the payment again with the same UETR: %v", result.Err)
 	case outcome.Action != nil:
-		return "PDNG", "", "an action or a posted group has the reference, with the status " + result.Status
+		return "PDNG", "", "an action or a posted instruction has the reference, with the status " + result.Status
 	case outcome.Status == types.StatusSettled:
 		return "ACCC", "", ""
+	case outcome.Status == types.StatusWaiting:
+		return "PDNG", "", "waiting for funds or an approval until " + formatTime(outcome.Transfer.Options.GetFields().Deadline.ToTime())
 	case reasonCodes[outcome.Status] != "":
 		return "RJCT", reasonCodes[outcome.Status], result.Status
 	}
@@ -65,12 +71,17 @@ func (m *Message) EncodeStatusReport(results []client.Result, now time.Time) []b
 	return encodeDocument("pacs.002.001.10", newElement("FIToFIPmtStsRpt", children...))
 }
 
+// newReasonElement returns nil if reason is nil and detail is empty.
+func newReasonElement(name string, reason *element, detail string) *element {
+	children := []*element{reason}
+	for _, line := range detailLinePattern.FindAllString(detail, -1) {
+		children = append(children, newText("AddtlInf", strings.TrimSpace(line)))
+	}
+	return newElement(name, children...)
+}
+
 func (t *Transaction) newStatusElement(message *Message, result *client.Result) *element {
 	status, reason, detail := convertResult(result)
-	reasons := []*element{newText("Rsn/Cd", reason)}
-	for _, line := range detailLinePattern.FindAllString(detail, -1) {
-		reasons = append(reasons, newText("AddtlInf", strings.TrimSpace(line)))
-	}
 	var position, amount *element
 	if outcome := result.GetOutcome(); outcome != nil && outcome.Action == nil {
 		position = newText("ClrSysRef", FormatPosition(types.Position{Height: result.Height, Index: result.Index}))
@@ -79,5 +90,5 @@ func (t *Transaction) newStatusElement(message *Message, result *client.Result) 
 	return newElement("TxInfAndSts",
 		newElement("OrgnlGrpInf", newText("OrgnlMsgId", cmp.Or(t.originalID, message.ID)), newText("OrgnlMsgNmId", cmp.Or(t.originalDefinition, message.Definition))),
 		newText("OrgnlInstrId", t.instructionID), newText("OrgnlEndToEndId", t.endToEndID), newText("OrgnlTxId", t.transactionID), newText("OrgnlUETR", t.uetr),
-		newText("TxSts", status), newElement("StsRsnInf", reasons...), position, newElement("OrgnlTxRef", amount))
+		newText("TxSts", status), newReasonElement("StsRsnInf", newText("Rsn/Cd", reason), detail), position, newElement("OrgnlTxRef", amount))
 }

@@ -24,7 +24,7 @@ func ReadMessageFile(path string, agents iso20022.Agents, options tablefile.Opti
 		if err != nil {
 			return nil, err
 		}
-		transfers, err := message.ListTransfers(agents, options.Assets)
+		transfers, err := message.ListTransfers(&iso20022.Directory{Agents: agents, Assets: options.Assets}, time.Time{})
 		for index, transfer := range transfers {
 			file.Rows = append(file.Rows, tablefile.TransferRow{Transfer: transfer, Line: message.Transactions[index].Line})
 		}
