@@ -54,7 +54,7 @@ func TestInvalidRequestIsRefusedWithItsCause(t *testing.T) {
 	for _, test := range []struct{ requestLine, body, expectedCause string }{
 		{"POST /v1/payments", `{"amount":"1"} {}`, "not one JSON object"},
 		{"POST /v1/payments", `{"amount":"1","amount":"2"}`, "unknown or repeated"},
-		{"POST /v1/payments", `{"deadline":"1"}`, "unknown or repeated"},
+		{"POST /v1/payments", `{"priority":"1"}`, "unknown or repeated"},
 		{"POST /v1/payments", `{"amount":0.1}`, "numbers in quotes"},
 		{"POST /v1/payments", "{\"reference\":\"M\xfcller\"}", "UTF-8"},
 		{"POST /v1/payments", `{"amount":"1"}`, "reference is missing"},
