@@ -93,6 +93,8 @@ type Report struct {
 	TargetHeight  types.Height `json:"target_height"`
 	TransferCount uint64       `json:"transfer_count"`
 	SnapshotCount int          `json:"snapshot_count"`
+	// InstructionCount is the number of instructions that ended. TransferCount has only the rows of batches, and no posted legs.
+	InstructionCount uint64 `json:"instruction_count"`
 	// LastBlockHash identifies the verified branch.
 	LastBlockHash types.Hash `json:"last_block_hash"`
 	// LastBlockTime is the time of block LastHeight, or of the genesis. An archive that was rolled back is intact, but old.
@@ -337,6 +339,11 @@ func (v *verifier) executeHeight(ctx context.Context, segment store.Range, commi
 	}
 	for _, batch := range result.Results.GetBatches() {
 		v.report.TransferCount += uint64(len(batch.Transfers))
+	}
+	for _, resolution := range result.Results.GetResolutions() {
+		if resolution.GroupIndex == 0 {
+			v.report.InstructionCount++
+		}
 	}
 	v.report.LastHeight, v.report.LastBlockHash, v.report.LastBlockTime = height, committed.NextContext.ParentHash, committed.Header.Payload.Time
 	v.reportProgress(v.report)

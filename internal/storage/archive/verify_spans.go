@@ -104,6 +104,7 @@ func (p *spanProgress) finishSpan(index int, report Report, err error) {
 func sumReports(total Report, spans []span, reports []Report) Report {
 	for index, report := range reports[:len(spans)] {
 		total.TransferCount, total.SnapshotCount = total.TransferCount+report.TransferCount, total.SnapshotCount+report.SnapshotCount
+		total.InstructionCount += report.InstructionCount
 		total.InvalidEvidenceHeights = append(total.InvalidEvidenceHeights, report.InvalidEvidenceHeights...)
 		if total.LastHeight == spans[index].snapshot.Height && report.LastBlockTime != 0 {
 			total.LastHeight, total.LastBlockHash, total.LastBlockTime = report.LastHeight, report.LastBlockHash, report.LastBlockTime

@@ -122,8 +122,8 @@ func newArchiveProgress(output io.Writer) func(archive.Report) {
 
 func printArchiveVerdict(command *cobra.Command, report archive.Report, problem error, maxAge time.Duration, isJSON bool) (err error) {
 	verdict := archiveVerdict{Verdict: "valid", Report: report}
-	text := fmt.Sprintf("valid: heights %d to %d, %d transfers, %d snapshots; the last block is %s",
-		report.FirstHeight, report.LastHeight, report.TransferCount, report.SnapshotCount, report.LastBlockHash)
+	text := fmt.Sprintf("valid: heights %d to %d, %d transfers, %d snapshots, %d ended instructions; the last block is %s",
+		report.FirstHeight, report.LastHeight, report.TransferCount, report.SnapshotCount, report.InstructionCount, report.LastBlockHash)
 	if report.LastHeight == 0 {
 		text = "valid: the archive holds no height yet"
 	} else {

@@ -54,12 +54,21 @@ func EncodeOpenInstructions(snapshot *chain.Snapshot) []byte {
 	return lines.Bytes()
 }
 
-// describeOpenInstructions returns a note for each firm that has submitted an open instruction.
+// describeOpenInstructions returns a note for each firm whose references open instructions hold.
 func describeOpenInstructions(snapshot *chain.Snapshot) (notes []string) {
 	firms := snapshot.GetDirectory().Firms
 	counts := make([]int, len(firms))
 	for instruction := range snapshot.GetInstructions().GetOpenInstructions() {
-		counts[instruction.Firm]++
+		holders := map[types.FirmID]bool{}
+		if instruction.Match != nil {
+			holders[instruction.Counterparty] = true
+		}
+		for _, leg := range instruction.Legs {
+			holders[leg.Firm] = true
+		}
+		for firm := range holders {
+			counts[firm]++
+		}
 	}
 	for firm, count := range counts {
 		if count > 0 {

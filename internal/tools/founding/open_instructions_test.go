@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -88,8 +89,17 @@ func TestExportHasTheEndOfEachInstructionAndOmitsTheOpenOnes(t *testing.T) {
 		t.Errorf("the open instructions are %q", lines)
 	}
 	_, notes, err := ExportSuccessor(snapshot, SuccessorOptions{Name: "second", Founders: []string{"firm00"}}, io.Discard)
-	if err != nil || !strings.Contains(fmt.Sprint(notes), "2 open instructions of firm firm01") {
+	if err != nil || !strings.Contains(fmt.Sprint(notes), "2 open instructions of firm firm01") || !strings.Contains(fmt.Sprint(notes), "3 open instructions of firm firm00") {
 		t.Errorf("the notes are %q, with error %v", notes, err)
+	}
+}
+
+func TestArchiveWithInstructionsVerifies(t *testing.T) {
+	node := openGeneratedNode(t, 5, listInstructionBatches)
+	source := archive.Source{Bucket: chaintest.Must(archive.OpenBucket(node.settings.Archive)), Genesis: node.genesis, Scheme: node.scheme}
+	// Two rows, two trades, two superseded sides and a cycle have ended.
+	if report, err := archive.Verify(t.Context(), source, archive.VerifyOptions{}); err != nil || report.InstructionCount != 7 {
+		t.Errorf("the report is %+v, with error %v, expected 7 ended instructions", report, err)
 	}
 }
 
