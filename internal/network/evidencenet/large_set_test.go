@@ -51,7 +51,9 @@ func TestLargeSetNamesOffendersInTimeOverFewLinks(t *testing.T) {
 	startTime, startHeight := cluster.scheduler.GetTime(), cluster.getTip()
 	cluster.submitProofs(3, cluster.forgeCommit(2, cluster.readCommit(2).Certificate.Round, func(header *types.Header) { header.Payload.Time++ }))
 	if !cluster.scheduler.RunUntil(10*time.Second, func() bool {
-		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return !node.hasExecutedEvidence || node.Evidence.GetStatus().ForkCount == 0 })
+		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool {
+			return !node.hasExecutedEvidence || node.Evidence.GetStatus().ForkCount == 0
+		})
 	}) {
 		t.Error("some node lacks the proof of the fork after 10 s")
 	}

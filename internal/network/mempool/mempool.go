@@ -89,6 +89,7 @@ type Mempool struct {
 	draft      draft
 	pulls      pullBudget
 	meter      capacityMeter
+	lag        lagDetector
 	audit      audit
 	statistics Statistics
 }
@@ -165,6 +166,9 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 		}
 	}
 	m.meter.addBlock(m.getNow(), cost, m.view.Parameters.GetBlockInterval())
+	if m.lag.addCommit(m.getNow(), m.meter.lastBusyTime); m.lag.isLagging() {
+		m.config.Overlay.ReportLag()
+	}
 	if m.config.OnOmission != nil && m.omitsOwedBundle(block, cost) {
 		m.config.OnOmission(&block.Header)
 	}

@@ -116,7 +116,10 @@ func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.
 	}
 	if m.pacer.addSample(m.getNow(), isUplinkBusy) {
 		m.pacer.pacedUntil = m.getNow() + limits.SlowLinkPeriod
-		m.config.Broadcast.ReportSlowUplink()
+		// The queues of a node that lacks processor time say nothing about the links.
+		if !topology.IsLagging {
+			m.config.Broadcast.ReportSlowUplink()
+		}
 	}
 	if blocked != 0 && !m.pacer.isPollScheduled {
 		m.pacer.isPollScheduled = true

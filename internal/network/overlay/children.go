@@ -3,7 +3,6 @@ package overlay
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
@@ -26,7 +25,8 @@ type claimant struct {
 
 // selectChildren accepts the claimants that selectParent explains best, because any validator can claim to be a child and
 // each costs a copy of the tree's traffic. It returns them by rank: the first have the most descendants.
-func (o *Overlay) selectChildren(tree Tree, ownRank int, siteRoundTrip time.Duration) (children []transport.PeerID, isFull bool) {
+func (o *Overlay) selectChildren(topology *Topology, tree Tree, ownRank int) (children []transport.PeerID, isFull bool) {
+	siteRoundTrip := topology.SiteRoundTrip
 	var claimants []claimant
 	// parentCounts[rank] counts the other usable validators at this site that rank before rank.
 	parentCounts := make([]int, len(o.ranking)+1)
@@ -35,10 +35,13 @@ func (o *Overlay) selectChildren(tree Tree, ownRank int, siteRoundTrip time.Dura
 		if parentCounts[rank+1] = parentCounts[rank]; !validator.isConnected {
 			continue
 		}
-		if o.view.IsAvailable(index) && validator.getDistance(siteRoundTrip) != otherSite {
+		if o.view.IsAvailable(index) && !validator.received.isLagging && validator.getDistance(siteRoundTrip) != otherSite {
 			parentCounts[rank+1]++
 		}
-		if rank <= ownRank || !validator.received.childTrees.Contains(tree) {
+	}
+	for rank := range o.ranking {
+		_, validator := o.getRanked(tree, rank)
+		if !validator.isConnected || !validator.received.childTrees.Contains(tree) || !canBeParent(ownRank, topology.IsLagging, rank, validator.received.isLagging) {
 			continue
 		}
 		added := claimant{peer: validator, skipCount: parentCounts[ownRank]}

@@ -29,7 +29,11 @@ func (o *Overlay) Collect(metrics chan<- prometheus.Metric) {
 	for tree := range TreeCount {
 		childCount, rootCount = childCount+len(topology.Children[tree]), rootCount+len(topology.Roots[tree])
 	}
-	for role, count := range map[string]int{"child": childCount, "own_root": bits.OnesCount8(uint8(topology.RootTrees)), "other_root": rootCount} {
+	laggingCount := 0
+	if topology.IsLagging {
+		laggingCount = 1
+	}
+	for role, count := range map[string]int{"lagging": laggingCount, "child": childCount, "own_root": bits.OnesCount8(uint8(topology.RootTrees)), "other_root": rootCount} {
 		metrics <- prometheus.MustNewConstMetric(neighboursMetric, prometheus.GaugeValue, float64(count), role)
 	}
 }

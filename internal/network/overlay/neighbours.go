@@ -97,29 +97,35 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 		return
 	}
 	var isFull bool
-	if topology.Children[tree], isFull = o.selectChildren(tree, ownRank, topology.SiteRoundTrip); isFull {
+	if topology.Children[tree], isFull = o.selectChildren(topology, tree, ownRank); isFull {
 		topology.fullTrees.Add(tree)
 	}
-	if parent := o.selectParent(tree, ownRank, topology.SiteRoundTrip, now); parent != nil {
+	if parent := o.selectParent(topology, tree, ownRank, now); parent != nil {
 		topology.Parents[tree] = parent.id
 	} else {
 		topology.RootTrees.Add(tree)
 	}
 }
 
-// selectParent chooses among the nearest usable validators that rank before this node. It takes the last that ranks
+// selectParent chooses among the nearest usable validators that canBeParent allows. It takes the last that ranks
 // at most 1/fanout as high, or else the first. That shapes a heap, and a validator's failure moves only its own children.
 // A validator that is itself unavailable can take an unavailable parent, or else every validator of a returning site would be a root.
-func (o *Overlay) selectParent(tree Tree, ownRank int, siteRoundTrip, now time.Duration) (parent *peer) {
+func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now time.Duration) (parent *peer) {
 	parentDistance := otherSite
 	ownIndex, _ := o.getRanked(tree, ownRank)
-	for rank := range ownRank {
+	for rank := range o.ranking {
 		index, candidate := o.getRanked(tree, rank)
+		if !canBeParent(rank, candidate.received.isLagging, ownRank, topology.IsLagging) {
+			continue
+		}
 		isUsable := o.view.IsAvailable(index) || (!o.view.IsAvailable(ownIndex) && !o.view.Excluded.Contains(index))
 		if !candidate.isConnected || !isUsable || candidate.avoidance.isActive(now) || now < candidate.refusalEndTimes[tree] {
 			continue
 		}
-		candidateDistance := candidate.getDistance(siteRoundTrip)
+		candidateDistance := candidate.getDistance(topology.SiteRoundTrip)
+		if candidate.received.isLagging && candidateDistance != sameMachine {
+			continue
+		}
 		if candidateDistance < parentDistance || (parent != nil && candidateDistance == parentDistance && rank <= getPreferredParentRank(ownRank)) {
 			parent, parentDistance = candidate, candidateDistance
 		}

@@ -60,6 +60,8 @@ type Topology struct {
 	Roots [TreeCount][]transport.PeerID
 	// IncompleteTrees holds the trees whose Roots probably lack one.
 	IncompleteTrees TreeSet
+	// IsLagging says that this node has asked its site for no children but those that lag too.
+	IsLagging bool
 	// SiteRoundTrip is the longest round trip to a peer that counts as being at this node's site.
 	SiteRoundTrip time.Duration
 
@@ -94,6 +96,7 @@ type Overlay struct {
 
 	isUpdateScheduled bool
 	nextUpdateTime    time.Duration
+	lagEndTime        time.Duration
 	// refreshedCount of the refreshCount refreshes have told a peer.
 	refreshCount, refreshedCount int
 }
@@ -221,7 +224,7 @@ func (o *Overlay) updateTopology() {
 		each.roundTrip, each.isConnected = o.config.Network.GetRoundTrip(each.id)
 	}
 	o.forgetUnlinkedPeers(now)
-	previous, next := o.GetTopology(), &Topology{SiteRoundTrip: o.getSiteRoundTrip()}
+	previous, next := o.GetTopology(), &Topology{SiteRoundTrip: o.getSiteRoundTrip(), IsLagging: now < o.lagEndTime}
 	for tree := range Tree(TreeCount) {
 		o.selectNeighbours(next, tree, now)
 		if next.ParentTimes[tree] = previous.ParentTimes[tree]; next.Parents[tree] != previous.Parents[tree] {

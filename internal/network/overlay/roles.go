@@ -6,7 +6,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
-// A message is: version | the sender's rootTrees | the trees in which the sender is the receiver's child.
+// A message is: version | the sender's rootTrees, with laggingBit | the trees in which the sender is the receiver's child.
 // A refusal is: refusalKind | the trees in which the sender does not accept the receiver as its child. Release 0.3.0 ignores it.
 const (
 	messageVersion = 1
@@ -18,6 +18,7 @@ const (
 // roles is what a node is to one of its peers.
 type roles struct {
 	rootTrees, childTrees TreeSet
+	isLagging             bool
 }
 
 // HandleMessage receives a message of the transport.Overlay channel.
@@ -30,7 +31,7 @@ func (o *Overlay) HandleMessage(id transport.PeerID, payload []byte) {
 	}
 	// The link limits the rate of these messages.
 	o.config.Loop.Post(func() {
-		if sender, received := o.getPeer(id), (roles{TreeSet(payload[1]), TreeSet(payload[2])}); sender.received != received {
+		if sender, received := o.getPeer(id), (roles{TreeSet(payload[1] &^ laggingBit), TreeSet(payload[2]), payload[1]&laggingBit != 0}); sender.received != received {
 			sender.received, sender.refusedTrees = received, sender.refusedTrees&received.childTrees
 			o.scheduleUpdate()
 		} else {
@@ -72,7 +73,7 @@ func (o *Overlay) sendRefusal(claimant *peer) {
 // announceRoles tells every linked peer what has changed for it.
 func (o *Overlay) announceRoles(topology *Topology) {
 	for _, recipient := range o.peers {
-		current := roles{rootTrees: topology.RootTrees}
+		current := roles{rootTrees: topology.RootTrees, isLagging: topology.IsLagging && recipient.getDistance(topology.SiteRoundTrip) != otherSite}
 		for tree := range Tree(TreeCount) {
 			if topology.Parents[tree] == recipient.id {
 				current.childTrees.Add(tree)
@@ -87,5 +88,9 @@ func (o *Overlay) announceRoles(topology *Topology) {
 
 func (o *Overlay) sendRoles(recipient *peer, current roles) {
 	recipient.sent = current
-	o.config.Network.Send(recipient.id, transport.Overlay, []byte{messageVersion, byte(current.rootTrees), byte(current.childTrees)})
+	payload := []byte{messageVersion, byte(current.rootTrees), byte(current.childTrees)}
+	if current.isLagging {
+		payload[1] |= laggingBit
+	}
+	o.config.Network.Send(recipient.id, transport.Overlay, payload)
 }

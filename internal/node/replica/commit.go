@@ -58,6 +58,7 @@ func (r *Replica) adoptProtocol(nextContext types.Context) {
 func (r *Replica) recordDecision(decision consensus.Commit) {
 	if r.height.decision == nil {
 		r.height.decision = &decision
+		r.Mempool.HandleDecision()
 	}
 }
 

@@ -24,7 +24,9 @@ func (r *Replica) runStep(event func()) {
 	}
 	event()
 	r.runEffects()
-	r.certified.Store(r.machine.GetCommitCertificate())
+	if commit := r.machine.GetCommitCertificate(); r.certified.Swap(commit) != commit && commit != nil {
+		r.Mempool.HandleDecision()
+	}
 	r.tryCommit()
 	r.setTimer()
 	r.publishStatus()

@@ -1,0 +1,52 @@
+package overlay
+
+import (
+	"math"
+	"time"
+)
+
+// A validator whose processors fall behind the quorum tells its site, and becomes a leaf of every tree. Otherwise its subtrees
+// would be as late as it is. See journal/slow-machines.md.
+const (
+	// lagPeriod is how long a validator stays a leaf after its last ReportLag.
+	lagPeriod = time.Minute
+	// laggingBit is set in the root trees of a message.
+	laggingBit = 1 << 7
+)
+
+// ReportLag makes this node a leaf for lagPeriod, unless half of its site lags already, so that the others would fare no better.
+func (o *Overlay) ReportLag() {
+	o.config.Loop.Post(func() {
+		now, siteRoundTrip := o.config.Loop.GetMonotonicTime(), o.GetTopology().SiteRoundTrip
+		siteCount, laggingCount := 1, 1
+		for rank := range o.ranking {
+			if _, validator := o.getRanked(0, rank); validator.isConnected && validator.getDistance(siteRoundTrip) != otherSite {
+				if siteCount++; validator.received.isLagging {
+					laggingCount++
+				}
+			}
+		}
+		if 2*laggingCount <= siteCount {
+			if now >= o.lagEndTime {
+				o.scheduleUpdate()
+			}
+			o.lagEndTime = max(o.lagEndTime, now+lagPeriod)
+		}
+	})
+}
+
+// Retire makes this node a leaf until it stops.
+func (o *Overlay) Retire() {
+	o.config.Loop.Post(func() {
+		o.lagEndTime = math.MaxInt64
+		o.updateTopology()
+	})
+}
+
+// canBeParent orders the validators so that no cycle can form: first those that keep up, and then those that lag, each by rank.
+func canBeParent(parentRank int, isParentLagging bool, childRank int, isChildLagging bool) bool {
+	if isParentLagging != isChildLagging {
+		return isChildLagging
+	}
+	return parentRank < childRank
+}
