@@ -46,10 +46,10 @@ func (a *attempt) hasPendingBatch() bool {
 	return slices.ContainsFunc(a.batches, func(batch *outgoingBatch) bool { return batch.attempt == a })
 }
 
-// recordWindows applies the node's claim about the firm of the batches. Actions have another window.
+// recordWindows applies the node's claim about the firm of the batches. Admin actions have another window.
 func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
 	for _, window := range windows {
-		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAction() && !a.isWatchOnly {
+		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAdminAction() && !a.isWatchOnly {
 			first.getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -150,10 +151,14 @@ func (b *outgoingBatch) isAction() bool {
 	return joint != nil && joint.body.Kind == types.ActionBatch
 }
 
-// getWeight counts an action, which may be large, as a full request.
+func (b *outgoingBatch) isAdminAction() bool {
+	return b.isAction() && action.GetRoles(b.entries[0].joint.body.Action)&types.RoleAdmin != 0
+}
+
+// getWeight counts an action by its size, so that the trades of a file share requests.
 func (b *outgoingBatch) getWeight() int {
 	if b.isAction() {
-		return maxRequestRows
+		return 1 + len(b.entries[0].joint.body.Action)/typicalRowBytes
 	}
 	return b.rowCount
 }

@@ -48,8 +48,35 @@ func (c *Client) WaitForEnds(ctx context.Context, results []Result) error {
 	return firstErr
 }
 
-// pollEnd waits for the end of another firm's open outcome.
-func pollEnd(ctx context.Context, c *Client, open *types.Outcome) (Result, error) {
+// FindEnds is WaitForEnds without the wait: a result stays open if its instruction had not ended when the call began.
+func (c *Client) FindEnds(ctx context.Context, results []Result) error {
+	references := map[*firm][]string{}
+	for index := range results {
+		if result := &results[index]; !result.IsOpen() {
+			continue
+		} else if f := c.findFirm(result.GetOutcome().Firm); f != nil {
+			references[f] = append(references[f], result.GetOutcome().GetReference())
+		} else if latest, err := fetchLatestResult(ctx, c, result.GetOutcome()); err == nil {
+			*result = result.replaceByEnd(latest)
+		} else {
+			return err
+		}
+	}
+	var firstErr error
+	for f := range references {
+		ends, _, err := c.fetchEnds(ctx, f, references[f])
+		for index := range results {
+			if result := &results[index]; result.IsOpen() && result.GetOutcome().Firm == f.signer.Firm {
+				end := ends[result.GetOutcome().GetReference()]
+				*result, firstErr = result.replaceByEnd(end), cmp.Or(firstErr, err, end.Err)
+			}
+		}
+	}
+	return firstErr
+}
+
+// fetchLatestResult returns the end of another firm's open outcome, or that outcome.
+func fetchLatestResult(ctx context.Context, c *Client, open *types.Outcome) (Result, error) {
 	name, isKnown := c.resolveFirmName(open.Firm, "")
 	if !isKnown {
 		firms, err := c.ListFirms(ctx)
@@ -58,8 +85,12 @@ func pollEnd(ctx context.Context, c *Client, open *types.Outcome) (Result, error
 		}
 		name = firms[open.Firm].Name
 	}
+	return c.GetTransfer(ctx, name, open.GetReference())
+}
+
+func pollEnd(ctx context.Context, c *Client, open *types.Outcome) (Result, error) {
 	for {
-		if latest, err := c.GetTransfer(ctx, name, open.GetReference()); !latest.IsOpen() && !errors.Is(err, ErrTimeout) {
+		if latest, err := fetchLatestResult(ctx, c, open); !latest.IsOpen() && !errors.Is(err, ErrTimeout) {
 			return latest, err
 		}
 		if wait.ForDelay(ctx, c.genesis.Parameters.GetBlockInterval()/2) != nil {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -73,6 +75,10 @@ func TestFaultyFirmCannotHideAnEnd(t *testing.T) {
 	c := f.openClient(config, client.Options{})
 	results := f.settleEach(c, rows)
 	f.endRows(types.StatusSettled, rows[0])
+	found := slices.Clone(results)
+	if err := c.FindEnds(t.Context(), found); err != nil || found[0].Status != client.StatusSettled || !found[1].IsOpen() {
+		t.Errorf("the lookup gives %+v and the error %v, expected a settled and an open result", found, err)
+	}
 	f.requireStatus(client.StatusSettled, f.settle(c, rows[0])[0], chaintest.Must(c.GetTransfer(t.Context(), rows[0].Firm, rows[0].Transfer.Reference)))
 
 	lookupCount := f.nodes[2].endReferenceCount.Load()
@@ -168,5 +174,32 @@ func TestStatementLineIsExactInsideANetSet(t *testing.T) {
 		if line.AddEntry(); line.FormatBalance() != step.expected {
 			t.Errorf("the balance is %s, expected %s", line.FormatBalance(), step.expected)
 		}
+	}
+}
+
+func TestDamagedTradeIDIsRefusedUnlessItIsOriginal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	var requests []client.ActionRequest
+	for index, tradeID := range []string{"15-Mar", "1.23E+17", "16-Mar"} {
+		requests = append(requests, client.ActionRequest{Reference: fmt.Sprint("post-", index), IsReferenceOriginal: index > 0, Action: &action.PostInstruction{
+			TradeID: tradeID, Counterparty: 1, Deadline: types.MaxExactInteger, Rows: []action.GroupRow{{Credit: 1, Amount: 1, Asset: chaintest.USD}},
+		}})
+	}
+	results := chaintest.Must(f.newClient(0).ExecuteActions(t.Context(), chaintest.GetFirmName(0), requests))
+	f.requireStatus(client.StatusRefused, results[:2]...)
+	f.requireStatus(client.StatusPending, results[2])
+}
+
+func TestActionsShareRequests(t *testing.T) {
+	t.Parallel()
+	f, requests := newFixture(t, longWindow), make([]client.ActionRequest, 100)
+	for index := range requests {
+		requests[index] = client.ActionRequest{Reference: fmt.Sprint("post-", index), Action: &action.CancelInstruction{Reference: "row"}}
+	}
+	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Second, HedgeDelay: time.Minute})
+	f.requireStatus(client.StatusSettled, chaintest.Must(c.ExecuteActions(t.Context(), chaintest.GetFirmName(0), requests))...)
+	if count := c.GetStatistics().SubmissionCount; count >= uint64(len(requests))/2 {
+		t.Errorf("%d actions took %d requests, expected far fewer", len(requests), count)
 	}
 }

@@ -24,6 +24,8 @@ func (c *Client) ExecuteAction(ctx context.Context, firm, reference string, valu
 type ActionRequest struct {
 	Reference string
 	Action    action.Action
+	// IsReferenceOriginal is that of Transfer, and also covers a trade id.
+	IsReferenceOriginal bool
 }
 
 // ExecuteActions is ExecuteAction for many independent actions, such as the trades of a file. They execute in any order, and
@@ -38,6 +40,7 @@ func (c *Client) ExecuteActions(ctx context.Context, firm string, requests []Act
 		if err != nil {
 			return nil, fmt.Errorf("action with reference %.80q: %w", request.Reference, err)
 		}
+		entries[index].rows[0].isReferenceOriginal = request.IsReferenceOriginal
 	}
 	results, finished := make([]Result, len(requests)), make(chan struct{}, len(requests))
 	for index, e := range entries {

@@ -59,19 +59,20 @@ func (e *entry) checkReferenceDamage() error {
 }
 
 func (r *row) checkReferenceDamage() error {
-	if r.post != nil && r.post.tradeID != "" {
-		if err := lookalike.CheckDamage(r.post.tradeID); err != nil {
-			return fmt.Errorf("trade id %q %w", r.post.tradeID, err)
+	checkText := func(name, text string) error {
+		// An exponent keeps its apostrophe in every interface, so that a node can refuse it without a lookup.
+		if r.isReferenceOriginal && !lookalike.HasExponent(text) {
+			return nil
 		}
-	}
-	// An exponent keeps its apostrophe in every interface, so that a node can refuse it without a lookup.
-	if r.isReferenceOriginal && !lookalike.HasExponent(r.transfer.Reference) {
+		if err := lookalike.CheckDamage(text); err != nil {
+			return fmt.Errorf("%s %q %w", name, text, err)
+		}
 		return nil
 	}
-	if err := lookalike.CheckDamage(r.transfer.Reference); err != nil {
-		return fmt.Errorf("reference %q %w", r.transfer.Reference, err)
+	if err := checkText("reference", r.transfer.Reference); err != nil || r.post == nil || r.post.tradeID == "" {
+		return err
 	}
-	return nil
+	return checkText("trade id", r.post.tradeID)
 }
 
 // getHeightSlack is how far a checked height may trail the chain: a quarter of the window.

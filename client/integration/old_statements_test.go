@@ -21,6 +21,8 @@ func TestFollowerServesTheStatementsThatValidatorsHavePruned(t *testing.T) {
 		options.Overrides = append(options.Overrides, "index.prune_statements=true")
 	})
 	payer := c.newClient(0)
+	waiting := c.settleRow(c.newClient(2), newWaitingRow(2, "waits", openingBalance+1))
+	c.requireStatuses("waiting settled", waiting, c.settleRow(c.newClient(1), newRow(1, "funding")))
 	results, err := settleRows(ctx, payer, "old-", rowCount, 0)
 	c.requireSuccess(err)
 	paidHeight := results[rowCount-1].Height
@@ -37,6 +39,8 @@ func TestFollowerServesTheStatementsThatValidatorsHavePruned(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "add a follower")
 	})
 	c.requireContains(err.Error(), "the statements below height")
+	rerunner := c.newClient(2)
+	c.requireStatuses("settled settled", c.waitForEnds(rerunner, waiting)[0], c.settleRow(rerunner, newWaitingRow(2, "waits", openingBalance+1)))
 
 	f := c.startFollower("--node-key", filepath.Join(c.Directory, "auditor.key"), "--firms", getFirmName(0),
 		"--archive", filepath.Join(archiveDirectory, getFirmName(0)), "--archive-writer", "v0",

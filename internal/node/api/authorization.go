@@ -90,16 +90,6 @@ func (c *caller) canReadReferences(firm types.FirmID) bool {
 	return c.recordAccess(c.isAuditor() || c.getRoles(firm) != 0)
 }
 
-// canReadGroup reports whether the caller is party to a posted group. If so, it has needed no refused key for that.
-func (c *caller) canReadGroup(poster types.FirmID, debitFirms, creditFirms []types.FirmID) bool {
-	earlierErr := c.neededKeyErr.Load()
-	isParty := c.canReadReferences(poster) || slices.ContainsFunc(debitFirms, c.canReadReferences) || slices.ContainsFunc(creditFirms, c.canReadAccounts)
-	if isParty {
-		c.neededKeyErr.Store(earlierErr)
-	}
-	return isParty
-}
-
 // requireCaller is identifyCaller for a call that needs a credential.
 func (s *service) requireCaller(ctx context.Context, header http.Header) (*caller, error) {
 	if header.Get("Authorization") == "" {

@@ -29,14 +29,7 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 	}
 	const pageLength = 8
 	query := ledger.InstructionQuery{Limit: pageLength, IncludesEnded: request.Msg.IncludeEnded, IsSelected: func(group *ledger.Instruction) bool {
-		if group.Kind != ledger.PostedGroupInstruction || (request.Msg.Id != "" && group.GetID() != id) {
-			return false
-		}
-		var debitFirms, creditFirms []types.FirmID
-		for _, leg := range group.Legs {
-			debitFirms, creditFirms = append(debitFirms, leg.DebitFirm), append(creditFirms, leg.CreditFirm)
-		}
-		return caller.canReadGroup(group.Firm, debitFirms, creditFirms)
+		return group.Kind == ledger.PostedGroupInstruction && (request.Msg.Id == "" || group.GetID() == id) && caller.canReadInstruction(group)
 	}}
 	response, c, responseSize := new(zuvarov1.ListGroupsResponse), getCall(ctx), 0
 	for {

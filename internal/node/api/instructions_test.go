@@ -201,3 +201,24 @@ func TestPagesListEachInstructionOnceWithinTheirSize(t *testing.T) {
 		expectErrorCode(t, err, code)
 	}
 }
+
+func TestEndAndPayloadAreReadFromAPartOfAnOldBlock(t *testing.T) {
+	node := startTestNode(t)
+	post := &action.PostInstruction{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{
+		{Debit: 1, Credit: 0, Amount: 5, Asset: chaintest.USD}, {Debit: 0, Credit: 4, Amount: 6, Asset: chaintest.USD},
+	}}
+	posting := node.signAction(1, "post", post)
+	node.commitBatches(append(node.signBatches(40, 50), posting)...)
+	node.commitBatches(append(node.signBatches(40, 50), node.signAction(0, "approval", &action.ApproveGroup{Group: post.GetID(1, "post")}))...)
+	for node.dependencies.History.FindRecentBlock(2) != nil {
+		node.commitBatches()
+	}
+	approverToken := signToken(submitOnlyKeyNumber, node.getClaims("firm00"))
+	end := chaintest.Must(callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: "firm01", Reference: "post", IncludeLegs: true}, approverToken))
+	outcome := node.verifyOutcomeProof([]*zuvarov1.ConfirmedBlock{end.Block}, end.Proof)
+	expectText(t, "end for a key without the read role", []any{outcome.Status, outcome.Transfer.Amount, len(end.Legs)}, "[settled 6 1]")
+	request := &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{{Height: 1, Index: 2000}}, IsCompact: true, IncludePayloads: true}
+	if payloads := chaintest.Must(callMethod(node.ledger.GetReceipts, request, node.signFirmToken(1))).Subsets[0].Payloads; !slices.Equal(payloads[2000], posting.Action) {
+		t.Errorf("payloads = %x, expected %x at index 2000", payloads, posting.Action)
+	}
+}

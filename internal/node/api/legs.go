@@ -63,9 +63,10 @@ func (s *service) canReadOutcome(caller *caller, block *history.Block, index uin
 	return caller.canReadReferences(outcome.Firm) || (isVisibleToOwners(block, index, outcome.Status) && s.ownsAccountOf(caller, *outcome))
 }
 
+// ownsAccountOf applies the rule of canReadLeg, so that a key which has approved a debit can read its end.
 func (s *service) ownsAccountOf(caller *caller, outcome types.Outcome) bool {
 	for entry := range getLegEntries(outcome) {
-		if account, exists := s.State.GetAccount(entry.Account); exists && caller.canReadAccounts(account.Firm) {
+		if account, exists := s.State.GetAccount(entry.Account); exists && (caller.canReadAccounts(account.Firm) || (entry.IsDebit && caller.canReadReferences(account.Firm))) {
 			return true
 		}
 	}
