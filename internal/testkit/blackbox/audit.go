@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,7 @@ type StoredBlock struct {
 	Height types.Height
 	// NextContextHash covers the block hash, the results root and the state root.
 	NextContextHash types.Hash
-	// ExecutedCount is the number of transfers that use a reference.
+	// ExecutedCount is the number of transfers that use a reference, without those of the settlement workload.
 	ExecutedCount int
 	// Evidence holds, for each entry of the block, the offenses that it proves.
 	Evidence [][]Offense
@@ -139,7 +140,7 @@ func verifyStoredBlock(committed *store.Committed, anchor *verify.Anchor, valida
 		stored.Evidence = append(stored.Evidence, offenses)
 	}
 	for _, outcome := range results.GetOutcomes() {
-		if outcome.Kind == types.TransferOutcome && outcome.Status.UsesReference() {
+		if outcome.Kind == types.TransferOutcome && outcome.Status.UsesReference() && !strings.HasPrefix(outcome.Transfer.Reference, settlementPrefix) {
 			stored.ExecutedCount++
 		}
 	}

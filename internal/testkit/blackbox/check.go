@@ -64,6 +64,9 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	c.checkListings()
 	c.checkModel()
 	c.checkConservation()
+	if err := c.checkSettlement(); err != nil {
+		return nil, err
+	}
 	c.checkOutages()
 	c.checkEvidence(c.checkDisks(audits), audits)
 	c.measureRecovery(audits)

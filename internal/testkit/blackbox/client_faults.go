@@ -3,11 +3,9 @@ package blackbox
 import (
 	"context"
 	cryptorand "crypto/rand"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,7 +42,6 @@ var ownDelays = []time.Duration{150 * time.Millisecond, apiproxy.Unreachable, 0,
 // recorder's process, so they need nothing from the validators' machines.
 type clientFaults struct {
 	*Recorder
-	transport  *http.Transport
 	proxies    *apiproxy.Group
 	falsifier  *apiproxy.Falsifier
 	faultyFirm string
@@ -115,14 +112,8 @@ func newClientFaults(r *Recorder) (*clientFaults, error) {
 	random, genesis := rand.New(rand.NewPCG(r.options.Seed, 2<<32)), r.cluster.Genesis
 	f := &clientFaults{
 		Recorder: r, falsifier: apiproxy.NewFalsifier(r.options.Seed), faultyFirm: r.cluster.Nodes[random.IntN(len(r.cluster.Nodes))].Firm,
-		transport: &http.Transport{
-			Protocols: new(http.Protocols), TLSClientConfig: &tls.Config{RootCAs: r.clientConfig.RootCAs, MinVersion: tls.VersionTLS13},
-			HTTP2: &http.HTTP2Config{SendPingTimeout: readTimeout, PingTimeout: readTimeout}, DisableCompression: true, MaxConnsPerHost: 2,
-		},
 	}
 	f.uncheckedOperations = make(chan uncheckedOperation, maxUncheckedBatches)
-	f.transport.Protocols.SetHTTP2(true)
-	f.transport.Protocols.SetUnencryptedHTTP2(true)
 	f.proxies, f.chainID = apiproxy.NewGroup(f.transport), genesis.GetChainID()
 	if index := slices.IndexFunc(r.record.Accounts, func(account Account) bool { return genesis.Firms[account.Firm].Name == f.faultyFirm }); index >= 0 {
 		f.faultyAccountID = r.record.Accounts[index].ID
@@ -140,10 +131,6 @@ func newClientFaults(r *Recorder) (*clientFaults, error) {
 		return f, fmt.Errorf("client faults need at least %d firms, and one with accounts that firm %s indexes", minFirmCount, f.faultyFirm)
 	}
 	return f, nil
-}
-
-func (f *clientFaults) getKey(firm string) client.FirmKey {
-	return f.clientConfig.Keys[slices.IndexFunc(f.clientConfig.Keys, func(key client.FirmKey) bool { return key.Firm == firm })]
 }
 
 func (f *clientFaults) addTarget(id types.FirmID) (err error) {
@@ -292,7 +279,6 @@ func (f *clientFaults) close() (err error) {
 		err = errors.Join(err, closeClients(target.current, target.previous))
 	}
 	err = errors.Join(err, f.proxies.Close())
-	f.transport.CloseIdleConnections()
 	f.record.FalsifiedFields = f.falsifier.GetChangeCounts()
 	return err
 }

@@ -26,6 +26,7 @@ var (
 	killWholeCluster = fault{"kill every validator and audit the disks", func(s *scenario, ctx context.Context) error {
 		return s.causeOutage(ctx, s.killAndAudit, s.startNodes(s.cluster.ListNames("")))
 	}}
+	restartInTurn   = fault{"stop and start each validator in turn", (*scenario).restartInTurn}
 	wipeMinority    = fault{"wipe a minority", (*scenario).wipeMinority}
 	restoreMinority = fault{"restore a minority from an old backup", (*scenario).restoreMinority}
 	quorumFaults    = []fault{
@@ -41,11 +42,15 @@ var (
 	}
 )
 
-// clientFaultsScenario also sets RecordOptions.HasClientFaults.
-const clientFaultsScenario = "client-faults"
+// These scenarios also set RecordOptions.HasClientFaults and RecordOptions.HasSettlement.
+const (
+	clientFaultsScenario = "client-faults"
+	settlementScenario   = "settlement"
+)
 
 var scenarioFaults = map[string][]fault{
 	clientFaultsScenario: slices.Concat(clockFaults, chaosFaults),
+	settlementScenario:   append([]fault{restartInTurn}, chaosFaults...),
 	"no-quorum":          quorumFaults,
 	"disk-rollback": {
 		wipeMinority, restoreMinority, killWholeCluster,
@@ -102,6 +107,15 @@ func (s *scenario) causeOutage(ctx context.Context, begin, end step, steps ...st
 	}
 	s.recorder.AddOutage(Interval{start, s.recorder.GetOffset()})
 	return end(ctx)
+}
+
+// restartInTurn is a rolling restart, in which each validator gets the time to hand over.
+func (s *scenario) restartInTurn(ctx context.Context) error {
+	var steps []step
+	for _, name := range s.cluster.ListNames("") {
+		steps = append(steps, func(ctx context.Context) error { return s.cluster.Stop(ctx, name) }, s.startNodes([]string{name}), s.waitUntilVoting)
+	}
+	return runSteps(ctx, steps...)
 }
 
 func (s *scenario) wipeMinority(ctx context.Context) error {

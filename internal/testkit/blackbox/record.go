@@ -38,6 +38,8 @@ type Record struct {
 	Outages []Interval
 	// FaultCounts says how often each client fault occurred, and FalsifiedFields how often each field of the API was changed.
 	FaultCounts, FalsifiedFields map[string]int
+	// Settlement is nil without RecordOptions.HasSettlement.
+	Settlement *SettlementRecord
 }
 
 // Account is one genesis account.

@@ -1,9 +1,13 @@
 package blackbox
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +37,8 @@ type RecordOptions struct {
 	// HasClientFaults adds one firm's API that falsifies its answers, slow own nodes, key rotations, rows that
 	// skip the reference check, lookalike references and noisy callers.
 	HasClientFaults bool
+	// HasSettlement adds clients that queue, trade and clear on the accounts of generateSettlementAccounts. It excludes HasClientFaults.
+	HasSettlement bool
 }
 
 // NewRecordOptions returns the defaults.
@@ -53,6 +59,10 @@ type Recorder struct {
 	receipts *receiptCollector
 	// faults is nil without RecordOptions.HasClientFaults.
 	faults *clientFaults
+	// settlement is nil without RecordOptions.HasSettlement.
+	settlement *settlementClients
+	// transport serves the proxies and the calls that bypass the SDK.
+	transport *http.Transport
 	// lastSubmitted and lastAcknowledged give the readers their targets.
 	lastSubmitted, lastAcknowledged             atomic.Pointer[Submission]
 	firstAcknowledgedHeight, acknowledgedHeight atomic.Uint64
@@ -77,7 +87,8 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 		StartTime: now, ReferencePrefix: "r" + strconv.FormatInt(now.UnixMilli(), 36) + "-", FaultCounts: map[string]int{},
 	}}
 	r.heightAcknowledged.Store(new(make(chan struct{})))
-	if err := r.loadGenesis(); err != nil {
+	settlementAccounts, err := r.loadGenesis()
+	if err != nil {
 		return nil, err
 	}
 	if r.clientConfig, err = client.LoadConfig(filepath.Join(cluster.Directory, devnet.ClientConfigFileName)); err != nil {
@@ -99,6 +110,12 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 		}
 		r.clients = append(r.clients, c)
 	}
+	r.transport = newTransport(r.clientConfig.RootCAs)
+	if options.HasSettlement {
+		if r.settlement, err = newSettlementClients(r, settlementAccounts); err != nil {
+			return nil, err
+		}
+	}
 	if options.HasClientFaults {
 		if r.faults, err = newClientFaults(r); err != nil {
 			return nil, err
@@ -112,22 +129,43 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 	return r, nil
 }
 
-func (r *Recorder) loadGenesis() error {
+func newTransport(rootCAs *x509.CertPool) *http.Transport {
+	transport := &http.Transport{
+		Protocols: new(http.Protocols), TLSClientConfig: &tls.Config{RootCAs: rootCAs, MinVersion: tls.VersionTLS13},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: readTimeout, PingTimeout: readTimeout}, DisableCompression: true, MaxConnsPerHost: 2,
+	}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return transport
+}
+
+func (r *Recorder) getKey(firm string) client.FirmKey {
+	return r.clientConfig.Keys[slices.IndexFunc(r.clientConfig.Keys, func(key client.FirmKey) bool { return key.Firm == firm })]
+}
+
+// loadGenesis returns the accounts of the settlement workload, and records the others.
+func (r *Recorder) loadGenesis() (settlementAccounts []types.Account, err error) {
 	home, err := config.LoadHome(r.cluster.GetHomeDirectory(r.cluster.Nodes[0].Name))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r.hasStatements = home.Config.Index.Statements
-	file, err := os.Open(home.Config.AccountsFile)
+	file, err := os.ReadFile(home.Config.AccountsFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer file.Close()
-	accounts, _, err := ledger.ReadAccountsFile(file)
+	accounts, _, err := ledger.ReadAccountsFile(bytes.NewReader(file))
 	if err != nil || len(accounts) == 0 {
-		return errors.Join(fmt.Errorf("%s has no readable account", file.Name()), err)
+		return nil, errors.Join(fmt.Errorf("%s has no readable account", home.Config.AccountsFile), err)
+	}
+	if r.options.HasSettlement {
+		r.record.Settlement = &SettlementRecord{AccountsFile: file}
 	}
 	for _, account := range accounts {
+		if r.options.HasSettlement && isSettlementAccount(account) {
+			settlementAccounts = append(settlementAccounts, account)
+			continue
+		}
 		assetIndex := slices.Index(r.assets, account.Asset)
 		if assetIndex < 0 {
 			assetIndex, r.assets = len(r.assets), append(r.assets, account.Asset)
@@ -136,7 +174,7 @@ func (r *Recorder) loadGenesis() error {
 		r.record.Accounts = append(r.record.Accounts, Account{account.ID, account.Firm, uint16(assetIndex), account.Balance})
 	}
 	r.record.GenesisFile, err = os.ReadFile(filepath.Join(r.cluster.Directory, devnet.GenesisFileName))
-	return err
+	return settlementAccounts, err
 }
 
 // Run submits and reads until stop is closed. It then resends every row with an unknown outcome, and
@@ -153,8 +191,19 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 	if r.faults != nil {
 		readers.Go(func() { faultErr = r.faults.runUntilCanceled(readContext) })
 	}
+	if r.settlement != nil { // The other clients keep on, so that their acknowledgements date its last reads.
+		drained := make(chan struct{})
+		go func(ctx context.Context, stop <-chan struct{}) {
+			defer close(drained)
+			faultErr = r.settlement.run(ctx, stop)
+		}(ctx, stop)
+		stop = drained
+	}
 	load := newWorkload(r.record, r.options.Seed)
 	err := r.submitLoad(ctx, load, stop)
+	if r.settlement != nil {
+		<-stop
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, r.options.DrainTimeout)
 	defer cancel()
@@ -178,6 +227,12 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 func (r *Recorder) closeClients() (err error) {
 	if r.faults != nil {
 		err = r.faults.close()
+	}
+	if r.settlement != nil {
+		err = errors.Join(err, r.settlement.close())
+	}
+	if r.transport != nil {
+		r.transport.CloseIdleConnections()
 	}
 	return errors.Join(err, closeClients(r.clients...))
 }

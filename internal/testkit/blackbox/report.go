@@ -27,6 +27,8 @@ const (
 	NoFalseAccusation  Promise = "no_false_accusation"
 	OffenseCommitsOnce Promise = "offense_commits_once"
 	QuorumRequired     Promise = "quorum_required"
+	SettlementRules    Promise = "settlement_rules"
+	OwnLegsOnly        Promise = "own_legs_only"
 	CompleteRecord     Promise = "complete_record"
 )
 

@@ -54,6 +54,8 @@ type ScenarioOptions struct {
 	MaxBatch int
 	// HasClientFaults is RecordOptions.HasClientFaults.
 	HasClientFaults bool
+	// HasSettlement is RecordOptions.HasSettlement.
+	HasSettlement bool
 	// SetClockOffsets shifts the wall clocks of the named validators, and corrects all others.
 	SetClockOffsets func(map[string]time.Duration) error
 	Launch          devnet.LaunchOptions
@@ -71,6 +73,7 @@ func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioFaults)) 
 // report.json in the output directory. A broken promise is an error beside the report.
 func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Report, error) {
 	options.HasClientFaults = options.HasClientFaults || name == clientFaultsScenario
+	options.HasSettlement = options.HasSettlement || name == settlementScenario
 	return runFaults(ctx, name, scenarioFaults[name], options)
 }
 
@@ -88,6 +91,11 @@ func runFaults(ctx context.Context, name string, faults []fault, options Scenari
 	}
 	s := &scenario{cluster: cluster, options: options, random: rand.New(rand.NewPCG(options.Seed, 1<<32))}
 	record, err := s.run(ctx, faults)
+	if record != nil && options.HasSettlement {
+		var readErr error
+		record.Settlement.Blocks, readErr = readChain(cluster)
+		err = errors.Join(err, readErr)
+	}
 	if record != nil && options.InspectCluster != nil {
 		err = errors.Join(err, options.InspectCluster(cluster))
 	}
@@ -117,10 +125,13 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 			return nil, err
 		}
 	}
-	hasStatements := options.HasClientFaults && options.Seed%2 == 1
+	hasStatements, accounts := options.HasClientFaults && options.Seed%2 == 1, generateAccounts(validators, options.AccountCount)
+	if options.HasSettlement {
+		hasStatements, accounts = true, append(accounts, generateSettlementAccounts(validators)...)
+	}
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
-		Validators: validators, Accounts: generateAccounts(validators, options.AccountCount), Parameters: parameters,
+		Validators: validators, Accounts: accounts, Parameters: parameters,
 		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval), fmt.Sprintf("index.statements=%t", hasStatements)},
 	})
 	if err != nil {
@@ -166,7 +177,7 @@ func (s *scenario) run(ctx context.Context, faults []fault) (*Record, error) {
 	}
 	recordOptions := NewRecordOptions()
 	recordOptions.Rate, recordOptions.Seed, recordOptions.DrainTimeout = s.options.Rate, s.options.Seed, recoveryTimeout
-	recordOptions.MaxBatch, recordOptions.HasClientFaults = s.options.MaxBatch, s.options.HasClientFaults
+	recordOptions.MaxBatch, recordOptions.HasClientFaults, recordOptions.HasSettlement = s.options.MaxBatch, s.options.HasClientFaults, s.options.HasSettlement
 	var err error
 	if s.recorder, err = NewRecorder(ctx, s.cluster, recordOptions); err != nil {
 		return nil, err

@@ -47,6 +47,9 @@ func newWorkload(record *Record, seed uint64) *workload {
 			w.absentAccountID++
 		}
 	}
+	if record.Settlement != nil { // Account 0 is one of its accounts.
+		w.absentAccountID = record.Accounts[len(record.Accounts)-1].ID + 1
+	}
 	return w
 }
 

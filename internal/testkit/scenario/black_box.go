@@ -28,6 +28,9 @@ var (
 	noQuorumScenario = definition{
 		name: "no-quorum", summary: "a third of the power is killed, paused and cut off; nothing may be acknowledged", isBlackBox: true,
 	}
+	settlementScenario = definition{
+		name: "settlement", summary: "chaos and a rolling restart while firms queue, trade and clear, beside a lying API", isBlackBox: true,
+	}
 )
 
 // runBlackBox runs a scenario of package blackbox on nodes that also log every statement which they

@@ -29,6 +29,11 @@ type Result struct {
 // Run simulates the kind of run, the deployment and the faults that seed selects. If trace is not nil, it receives every message, fault and log line.
 func Run(seed uint64, trace io.Writer) Result {
 	scheduler := simnet.NewScheduler(seed)
+	if seed >= FirstSettlementSeed {
+		config := drawConfig(scheduler)
+		config.parameters.ReferenceWindow = settlementReferenceWindow
+		return newCluster(scheduler, config, trace).runSteps(seed, (*cluster).runSettlement)
+	}
 	switch scheduler.Random.IntN(10) {
 	case 0:
 		return newCluster(scheduler, drawTimelyConfig(scheduler), trace).runSteps(seed, (*cluster).runTimely)

@@ -38,6 +38,21 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	}
 }
 
+func TestRandomFaultsBreakNoRuleOfSettlement(t *testing.T) {
+	summary := RunSeeds(t.Context(), FirstSettlementSeed, *seedCount/10, runtime.GOMAXPROCS(0), nil)
+	var text strings.Builder
+	if err := summary.WriteText(&text); err != nil || len(summary.Failures) > 0 {
+		t.Fatalf("%s(write error: %v)", text.String(), err)
+	}
+	for _, name := range []string{
+		"state sync", "ledger: row offset", "ledger: row ended as expired", "ledger: row ended as withdrawn", "ledger: trade ended as settled", "ledger: cycle ended as settled",
+	} {
+		if summary.Counts[name] == 0 {
+			t.Errorf("%q never occurred in %d seeds", name, summary.SeedCount)
+		}
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(20) {
 		var trace bytes.Buffer

@@ -108,35 +108,35 @@ func (w *workload) readCurrentHeight(entry *node, done func()) {
 	})
 }
 
-// checkLedger replays the history that holder stores on the simple model, and compares every status
-// and the final balances. No reference may execute twice.
+// checkLedger replays the history that holder stores on the independent model, and compares every outcome
+// and the final accounts. No reference may execute twice.
 func (w *workload) checkLedger(holder *node) {
 	c := w.cluster
-	model, usedReferences := ledgermodel.Ledger{}, map[string]bool{}
+	model := ledgermodel.NewChain(c.chain.Genesis, c.chain.Accounts)
 	var ids []types.AccountID
 	for _, account := range c.chain.Accounts {
-		model[uint64(account.ID)], ids = ledgermodel.Account{Balance: uint64(account.Balance)}, append(ids, account.ID)
+		ids = append(ids, account.ID)
 	}
 	accounts, tip := holder.replica.State.GetAccounts(ids)
 	for height := types.Height(1); height <= tip; height++ {
 		committed := modelchain.Must(holder.replica.Store.ReadCommitted(height))
-		for _, outcome := range modelchain.Must(ledger.DecodeResults(committed.Block, committed.Results)).GetOutcomes() {
-			transfer := &outcome.Transfer
-			if outcome.Kind != types.TransferOutcome || (usedReferences[transfer.Reference] && !outcome.Status.UsesReference()) {
-				continue
-			}
-			expected := model.Execute([]ledgermodel.Transfer{{Debit: uint64(transfer.Debit), Credit: uint64(transfer.Credit), Amount: uint64(transfer.Amount)}})[0]
-			if usedReferences[transfer.Reference] || outcome.Status.String() != expected || transfer.Reference == forgedReference {
-				c.fail("reference %s has status %s at height %d; expected %s, and used before is %t",
-					transfer.Reference, outcome.Status, height, expected, usedReferences[transfer.Reference])
-			}
-			usedReferences[transfer.Reference] = true
-			c.counts["transfer"]++
+		results := modelchain.Must(ledger.DecodeResults(committed.Block, committed.Results))
+		block := ledgermodel.NewBlock(&committed.Block.Header, results.GetBatches(), results.GetOutcomes())
+		if err := model.ReplayBlock(block); err != nil {
+			c.fail("%v", err)
+			return
+		}
+		if slices.ContainsFunc(block.Outcomes, func(outcome types.Outcome) bool { return outcome.Transfer.Reference == forgedReference }) {
+			c.fail("height %d has a forged row", height)
 		}
 	}
+	c.counts["transfer"] += len(model.Uses)
+	for path, count := range model.Counts {
+		c.counts["ledger: "+path] += count
+	}
 	for _, account := range accounts {
-		if expected := model[uint64(account.ID)].Balance; uint64(account.Balance) != expected {
-			c.fail("account %d has balance %d at height %d, expected %d", account.ID, account.Balance, tip, expected)
+		if expected := model.GetAccount(account.ID); account != expected {
+			c.fail("height %d has account %+v, expected %+v", tip, account, expected)
 		}
 	}
 }

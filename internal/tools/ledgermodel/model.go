@@ -76,7 +76,7 @@ func (l Ledger) getStatus(transfer Transfer) string {
 	}
 }
 
-// ExecuteOrQueue is Execute for a group with wait. An unfunded one moves nothing, and each of its rows is Waiting.
+// ExecuteOrQueue is Execute for a group with wait. One whose net effect is unfunded moves nothing, and each of its rows is Waiting.
 func (l Ledger) ExecuteOrQueue(group []Transfer) []string {
 	for index, transfer := range group {
 		if status := l.getStatus(transfer); status != Settled && status != InsufficientFunds {
@@ -85,8 +85,8 @@ func (l Ledger) ExecuteOrQueue(group []Transfer) []string {
 			return statuses
 		}
 	}
-	if statuses := l.Execute(group); statuses[0] == Settled {
-		return statuses
+	if l.SettleSet(group) == nil {
+		return slices.Repeat([]string{Settled}, len(group))
 	}
 	return slices.Repeat([]string{Waiting}, len(group))
 }
