@@ -28,7 +28,7 @@ id causes two, its use and its end. A trade of two legs has nine leaves. A mix o
 | Mistake | Effect | Now |
 |---|---|---|
 | Plain concatenation | Folding strips zeros and text markers only from a *whole* reference. `trade/7/000123` and `trade/7/123` were unrelated, so two files that went through a spreadsheet would settle again | The id is trimmed alone first. A fuzz test compares both foldings |
-| Always folding the id (considered) | The plain fold drops `´`, which the extended form reads as an apostrophe, so `O´Brien` would lose its lookalike. Receipts would show an id that nobody typed | Only ids that trimming changes are replaced |
+| Always folding the id (considered) | The plain fold drops `´`, which the extended form reads as an apostrophe, so `O´Brien` would lose its lookalike. Receipts would show an id that nobody typed | Markers are cut from the typed text, and only a number is folded |
 | New action kinds decoded by every caller | In a protocol 3 block, kind 16 was `invalid_action` and needed the admin role. With the new table, a replay would give `duplicate_reference` for its rows, or authorize a submit key | Roles and posted keys depend on the protocol |
 | A successor's export forgot a post's rows once the post had an end, because the legs replace them | A trade's legs are under the *first* side's reference. The second side's rows would lose their lookalike keys, and could be paid as plain rows | They are exported with the trade's end |
 | The export kept the first use of a key unless a later one settled | An expired row would read `waiting` for ever | A waiting outcome is never exported; its end repeats the row |

@@ -3,6 +3,7 @@ package types_test
 import (
 	"strings"
 	"testing"
+	"unicode"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -27,7 +28,9 @@ func FuzzLookalikeTradeIDsGiveLookalikeReferences(f *testing.F) {
 		if lookalike.AreLookalikes(left, types.GetTradeReference(6553, rightID)) {
 			t.Fatalf("%q is a lookalike of a trade with another counterparty", left)
 		}
-		if isShort := max(len(leftID), len(rightID)) <= 8; isShort && lookalike.Fold(leftID) == lookalike.Fold(rightID) && !lookalike.AreLookalikes(left, right) {
+		// A folded number has no accent, which the extended form reads as an apostrophe.
+		isAccentedNumber := strings.ContainsAny(leftID+rightID, "\u00b4\u0384\u1ffd") && strings.ContainsFunc(leftID+rightID, unicode.IsNumber)
+		if !isAccentedNumber && lookalike.AreLookalikes(leftID, rightID) && !lookalike.AreLookalikes(left, right) {
 			t.Fatalf("lookalikes %q and %q have the references %q and %q", leftID, rightID, left, right)
 		}
 	})

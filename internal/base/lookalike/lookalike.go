@@ -108,9 +108,15 @@ func trimFolded(buffer []byte, start int) []byte {
 	return buffer
 }
 
-// TrimText returns the unhashed folded form of text if folding removes a text marker or part of a number, and otherwise text.
-// Folding does that only to a whole text, so a caller that embeds text in a longer one calls TrimText first.
+// TrimText returns text without the text markers at its ends, in any spelling, and folds the rest if that shortens a number.
+// Folding does both only to a whole text, so a caller that embeds text in a longer one calls TrimText first.
 func TrimText(text string) string {
+	isOneOf := func(markers string) func(rune) bool {
+		return func(character rune) bool {
+			return len(bytes.Trim(appendReplacements(nil, string(character), true), markers)) == 0
+		}
+	}
+	text = strings.TrimRightFunc(strings.TrimLeftFunc(text, isOneOf(`='"`)), isOneOf(`'"`))
 	replaced := appendReplacements(nil, text, false)
 	if trimmed := trimFolded(slices.Clone(replaced), 0); !bytes.Equal(trimmed, replaced) {
 		return string(trimmed)
