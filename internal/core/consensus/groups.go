@@ -148,23 +148,32 @@ func (e *environment) relayToGroups(message Message, isOrigin bool) {
 	if !e.isGrouped() {
 		return
 	}
-	validators := e.view.Validators
 	var recipients []int
 	var joiners []transport.PeerID
 	if isOrigin || e.isCommitteeMember(e.selfIndex) {
-		for first := 0; first < validators.GetCount(); first = schedule.GetGroup(validators, first).End {
-			recipients = append(recipients, e.selectReachable(e.rankMembers(schedule.GetGroup(validators, first)), aggregatorCount)...)
-		}
-		joiners = e.peersByPower[validators.GetCount():]
+		recipients, joiners = e.listAggregators(), e.peersByPower[e.view.Validators.GetCount():]
 	}
-	if group := schedule.GetGroup(validators, e.selfIndex); e.isAggregator() {
-		for index := group.First; index < group.End; index++ {
-			if !slices.Contains(recipients, index) {
-				recipients = append(recipients, index)
-			}
-		}
+	if e.isAggregator() {
+		recipients = appendMissing(recipients, e.listOwnGroup()...)
 	}
 	e.sendToPeers(append(e.getPeersOf(recipients), joiners...), message)
+}
+
+// listAggregators returns those of every group.
+func (e *environment) listAggregators() (indexes []int) {
+	validators := e.view.Validators
+	for first := 0; first < validators.GetCount(); first = schedule.GetGroup(validators, first).End {
+		indexes = append(indexes, e.selectReachable(e.rankMembers(schedule.GetGroup(validators, first)), aggregatorCount)...)
+	}
+	return indexes
+}
+
+func (e *environment) listOwnGroup() (indexes []int) {
+	group := schedule.GetGroup(e.view.Validators, e.selfIndex)
+	for index := group.First; index < group.End; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
 // publishMessage sends a proposal or a certificate to everyone: in a large set through the committee, and after the

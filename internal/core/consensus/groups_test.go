@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -115,5 +116,21 @@ func TestSumsOfASmallSetAreIgnored(t *testing.T) {
 	h := newFencedHarness(t)
 	for first := 0; first < validatorCount; first += 4 {
 		h.expect(h.deliver(first+1, h.newSum(first, min(4, validatorCount-first))), "")
+	}
+}
+
+func TestOnlyHalfOfTheCommitteeMakesAValidatorProbe(t *testing.T) {
+	h := newGroupedHarness(t)
+	h.endRound(1)
+	report, probeCount := &consensus.SilenceReport{Height: 1, Index: uint16(h.view.GetProposer(3))}, 0
+	committee := slices.DeleteFunc(h.view.GetCommittee(12), func(index int) bool { return index < groupSize })
+	for reportCount, member := range committee {
+		probeCount += strings.Count(h.deliver(member, report)+h.deliver(member, report), "PositionRequest")
+		if isExpected := reportCount+1 >= 6; (probeCount == 1) != isExpected {
+			t.Fatalf("%d probes after the reports of %d members", probeCount, reportCount+1)
+		}
+	}
+	if probeCount != 1 {
+		t.Errorf("%d probes after the reports of %d members, expected 1", probeCount, len(committee))
 	}
 }

@@ -133,6 +133,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 func (m *Machine) startRound() {
 	m.timer.startRoundTimers()
 	m.prober.startProbing()
+	m.prober.watchProposers()
 	m.votes.startCollecting()
 	m.complaints.resetJudgment()
 	m.proposer.stopProposing()
@@ -178,6 +179,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.lag.handleStatus(peer, message.Position)
 	case *AbstentionMessage:
 		m.timeouts.handleAbstention(peer, message.Position)
+	case *SilenceReport:
+		m.prober.handleSilenceReport(peer, message)
 	case *PresenceMessage:
 		m.presence.recordPresence(peer, message.Height)
 	case *ProposalRequest:
@@ -214,6 +217,7 @@ func (m *Machine) HandleTick() {
 	m.candidates.retryBlockRequests(now)
 	m.lag.checkLag(now)
 	m.prober.sendProbeIfDue(now)
+	m.prober.reportSilence(now)
 	m.presence.requestPresence(now)
 	m.applyRules()
 }
@@ -222,7 +226,7 @@ func (m *Machine) HandleTick() {
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lag.lagCheckAt, m.fence.getFenceDeadline(), m.prober.probe.sendAt, m.votes.getVoteRetryDeadline(), m.candidates.getBlockRequestDeadline(),
 		m.proposer.getProposerDeadline(), m.presence.getPresenceDeadline(), m.complaints.getJudgmentDeadline(), m.timer.roundTripCheckAt)
-	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline())
+	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline(), m.prober.silence.reportAt)
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.timer.pacer.tokenAt)
 	}

@@ -32,6 +32,7 @@ const (
 	proposalRequestKind
 	sumKind
 	relayedProposalKind
+	silenceReportKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -215,6 +216,8 @@ func readMessage(reader *codec.Reader) Message {
 		return &LockMessage{
 			Position: readPosition(reader), Admission: types.ReadSignedStatement(reader), Lock: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
+	case silenceReportKind:
+		return &SilenceReport{Height: types.ReadHeight(reader), Index: reader.ReadUint16()}
 	case statusKind:
 		return &StatusMessage{Position: readPosition(reader)}
 	case abstentionKind:

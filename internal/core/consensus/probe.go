@@ -50,9 +50,11 @@ type prober struct {
 	// parentSliceCount is that of the parent's proposal. This height's proposer probably streams about as many.
 	parentSliceCount int
 	probe            proposerProbe
+	silence          silenceState
 }
 
 func (p *prober) recordParent() {
+	p.silence = newSilenceState()
 	if p.parentSliceCount = 0; p.round.proposal != nil {
 		p.parentSliceCount = len(p.round.proposal.Manifest.SliceHashes)
 	}
@@ -137,11 +139,21 @@ func (p *prober) listSuspectedProposers() []int {
 }
 
 func (p *prober) probeValidators(indexes []int) {
-	for _, index := range indexes {
-		if index != p.selfIndex && p.isReachable(index) && !p.isGrouped() {
-			p.recordProbe(p.getPeer(index))
-			p.sendToPeer(p.getPeer(index), &PositionRequest{Nonce: p.config.Nonce})
+	if p.isGrouped() {
+		if !p.isCommitteeMember(p.selfIndex) {
+			return
 		}
+		p.silence.reportAt = min(p.silence.reportAt, p.getNow()+p.getReportDelay())
+	}
+	for _, index := range indexes {
+		p.sendProbe(index)
+	}
+}
+
+func (p *prober) sendProbe(index int) {
+	if index != p.selfIndex && p.isReachable(index) {
+		p.recordProbe(p.getPeer(index))
+		p.sendToPeer(p.getPeer(index), &PositionRequest{Nonce: p.config.Nonce})
 	}
 }
 

@@ -63,8 +63,8 @@ type pull struct {
 	// hasProgressed says that a missing bundle has arrived since the last attempt.
 	hasProgressed, hasWaited   bool
 	isFetched, hasDoubtfulKeys bool
-	// progressTime is when the first request left, or the last missing bundle arrived.
-	progressTime time.Duration
+	// startTime is when the first request left. progressTime is that, or when the last missing bundle arrived.
+	startTime, progressTime time.Duration
 	// sources have the part, and the latest is first.
 	sources      []transport.PeerID
 	attemptCount int
@@ -242,7 +242,7 @@ func (s *Service) requestPart(part *partState) {
 	state.hasProgressed, state.hasWaited = false, false
 	holder, attempt := s.selectHolder(part), state.attemptCount
 	if attempt == 0 {
-		state.progressTime = s.getNow()
+		state.startTime, state.progressTime = s.getNow(), s.getNow()
 	}
 	doubtsKeys := state.hasDoubtfulKeys || s.getNow() >= state.progressTime+keyTimeout
 	if state.missingCount > 0 && (!doubtsKeys || attempt < keyAttemptCount || attempt%2 == 1) {
@@ -282,6 +282,9 @@ func (s *Service) getRetryDelay(state *pull, holder transport.PeerID) time.Durat
 // of tree is silent, that of the next tree fetches one copy for the whole site.
 func (s *Service) selectTarget(state *pull, tree overlay.Tree, holder transport.PeerID) transport.PeerID {
 	topology := s.config.Overlay.GetTopology()
+	if s.asksOnlyParents(state, topology) {
+		return topology.Parents[tree.Add(state.attemptCount+1)]
+	}
 	if state.asksSourceFirst || state.attemptCount >= treeAttemptCount || topology.RootTrees.Contains(tree) {
 		return holder
 	}

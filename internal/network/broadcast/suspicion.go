@@ -73,7 +73,7 @@ func (s *Service) auditParents(keys []Key) {
 			roundTrip, _ := s.config.Network.GetRoundTrip(s.proposer)
 			s.config.Loop.PostAfter(s.getParentDelay()+2*roundTrip, func() {
 				// Leaving a parent that is merely as busy as this node adds roots, and so load.
-				if extension := min(busyTimeFactor*s.listener.GetBusyTime(), limits.SlowLinkPeriod); extension > 0 && !s.isParentSilent(tree) {
+				if extension := min(busyTimeFactor*s.listener.GetBusyTime(), limits.SlowLinkPeriod) + s.getLargeSetParentDelay(); extension > 0 && !s.isParentSilent(tree) {
 					s.config.Loop.PostAfter(extension, func() { s.judgeParent(tree) })
 				} else {
 					s.judgeParent(tree)

@@ -46,6 +46,8 @@ type audit struct {
 	proposalTimes map[uint16]time.Duration
 	offers        []offer
 	budget        ratelimit.Bucket
+	// suspicionEndHeights is by firm, and only for a large set.
+	suspicionEndHeights map[string]types.Height
 }
 
 type offer struct {
@@ -54,12 +56,13 @@ type offer struct {
 	height   types.Height
 	// dueTime is when an honest proposer has verified the bundles.
 	dueTime time.Duration
+	isSent  bool
 }
 
 func newAudit() audit {
 	return audit{
 		streamedKeys: map[broadcast.Key]position{}, sliceHashes: map[position][]types.Hash{},
-		cutTimes: map[position]time.Duration{}, proposalTimes: map[uint16]time.Duration{},
+		cutTimes: map[position]time.Duration{}, proposalTimes: map[uint16]time.Duration{}, suspicionEndHeights: map[string]types.Height{},
 	}
 }
 
@@ -212,7 +215,10 @@ func (m *Mempool) sendOffers(keys []broadcast.Key) {
 	}
 	proposers := slices.DeleteFunc(slices.Clone(m.proposers), func(peer transport.PeerID) bool { return !m.isLinkTimely(peer) })
 	for _, proposer := range proposers {
-		m.audit.offers = append(m.audit.offers, offer{proposer, bundles, m.view.GetHeight(), m.getNow() + m.getOfferLead(proposer, byteCount)})
+		m.audit.offers = append(m.audit.offers, offer{proposer, bundles, m.view.GetHeight(), m.getNow() + m.getOfferLead(proposer, byteCount), m.isOfferSent(proposer)})
+	}
+	if proposers = slices.DeleteFunc(proposers, func(peer transport.PeerID) bool { return !m.isOfferSent(peer) }); len(proposers) == 0 && m.isLargeSet() {
+		return
 	}
 	m.config.Broadcast.OfferBundles(proposers, encoded)
 	m.statistics.OfferedBundles += uint64(len(bundles))
@@ -256,9 +262,14 @@ func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool
 	builder := m.view.Validators.GetValidator(int(builderIndex)).NodeKey
 	roundTrip, _ := m.config.Network.GetRoundTrip(builder)
 	cutTime := max(min(m.audit.cutTimes[turns[0]], proposalTime), proposalTime-maxProposalDelay-roundTrip) - m.getBusyLead()
-	return slices.ContainsFunc(m.audit.offers, func(sent offer) bool {
-		return sent.proposer == builder && sent.dueTime <= cutTime && slices.ContainsFunc(sent.bundles, isOmitted)
-	})
+	for _, made := range m.audit.offers {
+		if made.proposer == builder && made.dueTime <= cutTime && slices.ContainsFunc(made.bundles, isOmitted) {
+			if m.suspectFirm(builder); made.isSent {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sumSignerCosts counts only the bundles in which a batch was executed, because a proposer can name any firm in others.

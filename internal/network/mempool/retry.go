@@ -186,7 +186,7 @@ func (m *Mempool) listOverdueSubmissions() (overdue, overtaken []*entry) {
 		overdueBytes, streamedBytes := 0, 0
 		for pending := range queue.all.iterateValues() {
 			if submitted := pending.submission.submitted; overdueBytes >= 2*maxOverdueBytes+streamedBytes || submitted.time > overdueTime ||
-				(!seesSlices && submitted.height == m.view.GetHeight()) {
+				(!seesSlices && submitted.height == m.view.GetHeight()) || m.isDirectCopyDeferred(submitted.height) {
 				break
 			}
 			if m.isStreamed(pending.key) {

@@ -50,19 +50,19 @@ func (n *Node) dropsMessage(message *simnet.Message) bool {
 }
 
 func (n *Node) newLoop() eventloop.Loop {
-	if n.Fault == CensoringProposers {
-		return censoringLoop{Loop: n.Process.NewLoop(), node: n}
-	}
-	return n.Process.NewLoop()
+	return censoringLoop{Loop: n.Process.NewLoop(), node: n}
 }
 
-// censoringLoop takes all batches from a proposer's mempool before each timer, so that the builder's cuts find none.
+// censoringLoop takes all batches from a censoring proposer's mempool before each timer, so that the builder's cuts find none.
 type censoringLoop struct {
 	eventloop.Loop
 	node *Node
 }
 
 func (l censoringLoop) PostAfter(delay time.Duration, task func()) (cancel func()) {
+	if l.node.Fault != CensoringProposers {
+		return l.Loop.PostAfter(delay, task)
+	}
 	return l.Loop.PostAfter(delay, func() {
 		if position := l.node.GetStatus().Position; l.node.isProposing() {
 			l.node.Mempool.TakeBundles(mempool.CutRequest{Height: position.Height, Round: position.Round, BudgetFraction: 1})
