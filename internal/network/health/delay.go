@@ -18,6 +18,8 @@ const (
 	pingInterval, idlePingInterval = 5 * time.Second, 30 * time.Second
 	// A set above transport.MaxDirectFanout is represented by sampleSize validators, drawn by power.
 	sampleSize = 24
+	// sampleIdleFactor lengthens idlePingInterval for a sample, whose links nothing else uses.
+	sampleIdleFactor = 4
 	// A peer whose delay exceeds longDelay is then pinged in every call of MeasureQuorumDelay, because a round lasts several delays.
 	longDelay = 500 * time.Millisecond
 	// A delay counts if it reaches minDelay, or exceeds the link's own round trip by minHiddenDelay, as behind a proxy.
@@ -60,6 +62,10 @@ func (p *Prober) GetQuorumDelay() time.Duration { return time.Duration(p.meter.q
 func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transport.PeerID, isStalled bool) {
 	isIdle := !isStalled && p.GetQuorumDelay() == 0
 	measured, totalPower, isEnough := selectMeasured(validators, self)
+	idleInterval := idlePingInterval
+	if len(measured) < validators.GetCount() {
+		idleInterval *= sampleIdleFactor
+	}
 	type member struct {
 		delay time.Duration
 		power types.Power
@@ -77,7 +83,7 @@ func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transpo
 		} else if m.network.IsConnected(peer) {
 			state := cmp.Or(previous[peer], new(peerDelay))
 			m.peers[peer] = state
-			if m.sendPingIfDue(peer, state, isIdle); !state.answerTime.IsZero() {
+			if m.sendPingIfDue(peer, state, idleInterval, isIdle); !state.answerTime.IsZero() {
 				members = append(members, member{state.delay, power})
 			}
 			if state.answer.CanVote && (!state.isPending || time.Since(state.pingTime) < state.delay+probeTimeout) {
@@ -120,12 +126,12 @@ func selectMeasured(validators *types.ValidatorSet, self transport.PeerID) (map[
 // GetVotingRatio returns the share of the power that can vote by the pings of MeasureQuorumDelay. In a large set it is an estimate.
 func (p *Prober) GetVotingRatio() float64 { return float64(p.meter.votingPermille.Load()) / 1000 }
 
-func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, isIdle bool) {
+func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, idleInterval time.Duration, isIdle bool) {
 	age := time.Since(state.pingTime)
 	if state.isPending && age > transport.MaxRoundTrip {
 		*state = peerDelay{}
 	}
-	isDue := age >= idlePingInterval || (!isIdle && (age >= pingInterval || state.delay > longDelay))
+	isDue := age >= idleInterval || (!isIdle && (age >= pingInterval || state.delay > longDelay))
 	if !state.isPending && isDue {
 		m.sendPing(peer, state)
 	} else if state.isPending && state.delay > longDelay {

@@ -12,6 +12,8 @@ const (
 	lagPeriod = time.Minute
 	// laggingBit is set in the root trees of a message.
 	laggingBit = 1 << 7
+	// In a large set a node hears only of the lag of its neighbours. So every permanentRelayPeriod-th rank stays a relay.
+	permanentRelayPeriod = 3
 )
 
 // ReportLag makes this node a leaf for lagPeriod, unless half of its site lags already, so that the others would fare no better.
@@ -20,7 +22,11 @@ func (o *Overlay) ReportLag() {
 		now, siteRoundTrip := o.config.Loop.GetMonotonicTime(), o.GetTopology().SiteRoundTrip
 		siteCount, laggingCount := 1, 1
 		for rank := range o.ranking {
-			if _, validator := o.getRanked(0, rank); validator.isConnected && validator.getDistance(siteRoundTrip) != otherSite {
+			_, validator := o.getRanked(0, rank)
+			if validator.id == o.config.Self && o.isLargeSet() && rank%permanentRelayPeriod == permanentRelayPeriod-1 {
+				return
+			}
+			if validator.isConnected && validator.getDistance(siteRoundTrip) != otherSite {
 				if siteCount++; validator.received.isLagging {
 					laggingCount++
 				}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 )
@@ -99,6 +100,8 @@ type Overlay struct {
 	lagEndTime        time.Duration
 	// refreshedCount of the refreshCount refreshes have told a peer.
 	refreshCount, refreshedCount int
+	announcementBudget           ratelimit.Bucket
+	isAnnouncementScheduled      bool
 }
 
 type peer struct {
@@ -166,6 +169,8 @@ func (o *Overlay) HandleLinkChange(id transport.PeerID, isUp bool) {
 	})
 }
 
+func (o *Overlay) isLargeSet() bool { return len(o.ranking) > transport.MaxDirectFanout }
+
 func (o *Overlay) getPeer(id transport.PeerID) *peer {
 	if o.peerIndexes[id] == nil {
 		o.peerIndexes[id] = &peer{id: id}
@@ -205,7 +210,7 @@ func (o *Overlay) refreshTopology() {
 	if o.updateTopology(); o.view == nil {
 		return
 	}
-	if o.refreshCount++; len(o.ranking) > transport.MaxDirectFanout && (o.refreshCount+int(o.config.Self[2]))%largeSetRefreshFactor != 0 {
+	if o.refreshCount++; o.isLargeSet() && (o.refreshCount+int(o.config.Self[2]))%largeSetRefreshFactor != 0 {
 		return
 	}
 	o.refreshedCount++
@@ -234,5 +239,5 @@ func (o *Overlay) updateTopology() {
 	}
 	next.IncompleteTrees = o.findIncompleteTrees(next)
 	o.topology.Store(next)
-	o.announceRoles(next)
+	o.announceRoles(next, now)
 }

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
@@ -14,6 +15,10 @@ const (
 	refusalKind    = 2
 	refusalBytes   = 2
 )
+
+// A new root of a large set tells one further peer in each announcementCost, in bursts of announcementPeriod. An entry node
+// that it has not told yet uses another tree.
+const announcementCost, announcementPeriod = 5 * time.Millisecond, 100 * time.Millisecond
 
 // roles is what a node is to one of its peers.
 type roles struct {
@@ -70,19 +75,36 @@ func (o *Overlay) sendRefusal(claimant *peer) {
 	}
 }
 
-// announceRoles tells every linked peer what has changed for it.
-func (o *Overlay) announceRoles(topology *Topology) {
+// announceRoles tells every linked peer what has changed for it. In a large set, only the neighbours are told at once, and
+// only they learn that this node lags.
+func (o *Overlay) announceRoles(topology *Topology, now time.Duration) {
+	isDeferred := false
 	for _, recipient := range o.peers {
-		current := roles{rootTrees: topology.RootTrees, isLagging: topology.IsLagging && recipient.getDistance(topology.SiteRoundTrip) != otherSite}
+		isNeighbour := !o.isLargeSet() || recipient.received.childTrees != 0 || recipient.sent.childTrees != 0 || slices.Contains(topology.Parents[:], recipient.id)
+		current := roles{
+			rootTrees: topology.RootTrees,
+			isLagging: topology.IsLagging && recipient.getDistance(topology.SiteRoundTrip) != otherSite && (isNeighbour || recipient.sent.isLagging),
+		}
 		for tree := range Tree(TreeCount) {
 			if topology.Parents[tree] == recipient.id {
 				current.childTrees.Add(tree)
 			}
 		}
 		if recipient.isConnected && current != recipient.sent {
-			o.sendRoles(recipient, current)
+			if isNeighbour || o.announcementBudget.TrySpend(now, announcementCost, announcementPeriod) {
+				o.sendRoles(recipient, current)
+			} else {
+				isDeferred = true
+			}
 		}
 		o.refuseClaimant(recipient, topology)
+	}
+	if isDeferred && !o.isAnnouncementScheduled {
+		o.isAnnouncementScheduled = true
+		o.config.Loop.PostAfter(announcementPeriod, func() {
+			o.isAnnouncementScheduled = false
+			o.announceRoles(o.GetTopology(), o.config.Loop.GetMonotonicTime())
+		})
 	}
 }
 
