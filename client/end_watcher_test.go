@@ -145,16 +145,16 @@ func TestRerunHasTheStatusOfTheEndWhateverItsOptionalFields(t *testing.T) {
 
 func TestFullQueueIsRetriedAndNeverRefusesARow(t *testing.T) {
 	t.Parallel()
-	f, rows := newFixture(t, longWindow), newWaitingRows(1)
+	f, rows := newFixture(t, longWindow), newWaitingRows(2)
 	f.update(func() { f.isQueueFull = true })
 	c := f.newClient(0)
 	done := make(chan client.Result, 1)
-	if err := c.Submit(t.Context(), rows, func(results []client.Result) { done <- results[0] }); err != nil {
+	if err := c.Submit(t.Context(), rows[:1], func(results []client.Result) { done <- results[0] }); err != nil {
 		t.Fatal(err)
 	}
 	f.waitUntil(func() bool { return c.GetStatistics().SignatureCount > 2 })
 	f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, "plain", 1))...)
-	result := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: 2 * time.Second}), rows...)[0]
+	result := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: 2 * time.Second}), rows[1])[0]
 	f.requireStatus(client.StatusUnknown, result)
 	f.update(func() { f.isQueueFull = false })
 	admitted := <-done

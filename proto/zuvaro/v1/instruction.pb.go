@@ -26,6 +26,7 @@ const (
 type Instruction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In hexadecimal. An approval names it. It covers the firm, the reference, the legs, the deadline and the trade id.
+	// A row or group that has never lacked an approval is found and cancelled only by its reference.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// "row", "group", "posted_group", "post", "trade" or "cycle".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
