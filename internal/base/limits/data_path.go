@@ -17,7 +17,7 @@ const (
 	// SlowLinkPeriod is how long a root counts as having a slow uplink after its send queues have shown one.
 	SlowLinkPeriod = 2 * time.Second
 	// SlowLinkLead is the time that a proposer then gives the trees before it names a bundle.
-	SlowLinkLead = 250 * time.Millisecond
+	SlowLinkLead = 500 * time.Millisecond
 	// MaxOvertime is how long a proposer that started late may continue after its block is due.
 	MaxOvertime = 200 * time.Millisecond
 	// OfferLead, plus two round trips, is the time in which an idle proposer pulls and verifies an offered bundle. A validator

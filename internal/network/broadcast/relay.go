@@ -68,7 +68,7 @@ func (s *Service) relayAsRoot(tree overlay.Tree, bundles []Bundle) {
 	}
 	bundles = slices.DeleteFunc(bundles, func(bundle Bundle) bool { return s.isRelayExcused(tree, s.pool.entries[bundle.Key]) })
 	fresh := s.storeBundles(s.self, tree, bundles, true)
-	if s.isTreeSlow(tree) {
+	if s.AreLinksSlow() {
 		s.trees[tree].isDue = true
 	} else if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) && !transport.IsCongested(s.config.Network, s.proposer, transport.Broadcast) {
 		s.sendBundles(s.proposer, fresh)

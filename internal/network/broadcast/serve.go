@@ -75,7 +75,9 @@ func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
 
 // serveBundles answers with the bundles that this node has, and later with those that it waits for itself.
 func (s *Service) serveBundles(peer transport.PeerID, keys []Key) {
-	s.forgetSentAnswers(peer)
+	if s.forgetSentAnswers(peer); s.isAnswerLate(peer) {
+		return
+	}
 	var bundles []Bundle
 	hasBudget := true
 	for _, key := range keys {

@@ -4,11 +4,15 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 )
 
-// ReportSlowUplink says that this root has more bundles than its uplink carries. For limits.SlowLinkPeriod it then holds
-// no bundle in an outbox, gives the proposer no earlier copy, and tells its trees. See journal/slow-links.md.
+// maxAnswerQueueTime is how long the queue to a peer may have been occupied for its pull to be answered on slow links.
+const maxAnswerQueueTime = 20 * time.Millisecond
+
+// ReportSlowUplink says that this root has more bundles than its uplink carries. It tells its trees, and for
+// limits.SlowLinkPeriod no root holds a bundle in an outbox or gives the proposer an earlier copy. See journal/slow-links.md.
 func (s *Service) ReportSlowUplink() {
 	s.config.Loop.Post(func() {
 		for tree := range overlay.Tree(overlay.TreeCount) {
@@ -37,6 +41,11 @@ func (s *Service) getMaxFetchDelay() time.Duration {
 		return maxPullDelay
 	}
 	return maxFetchDelay
+}
+
+// isAnswerLate reports whether an answer would wait for a slow link, while peer asks others for the same bundles.
+func (s *Service) isAnswerLate(peer transport.PeerID) bool {
+	return s.AreLinksSlow() && transport.GetQueueTime(s.config.Network, peer, transport.Broadcast) > maxAnswerQueueTime
 }
 
 // isRelayExcused reports whether tree is slow, and need not carry held because another tree has done so.

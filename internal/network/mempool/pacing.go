@@ -13,6 +13,8 @@ const (
 	busyQueueTime = forwardInterval / 2
 	// An uplink is slow once it has been busy for slowExcessTime more than it was free. A burst or a pause of the process is shorter.
 	slowExcessTime = 150 * time.Millisecond
+	// On slow links a root waits for its last busy link too, for maxDrainTime after its uplink was busy. Otherwise that link never recovers.
+	maxDrainTime = time.Second
 	// A paced root has one job, of minPacedBytes or of what it has lately taken in pacedJobTime.
 	minPacedBytes = 8 << 10
 	pacedJobTime  = 30 * time.Millisecond
@@ -22,8 +24,8 @@ const (
 
 // pacer keeps the backlog of a root with a slow uplink in its inbox, where no proposer sees it, and out of its send queues.
 type pacer struct {
-	pacedUntil      time.Duration
-	isPollScheduled bool
+	pacedUntil, drainEndTime time.Duration
+	isPollScheduled          bool
 	// excessTime, from 0 to slowExcessTime, is the busy time less the free time up to sampleTime.
 	excessTime, sampleTime time.Duration
 	takenRate              rateMeter
@@ -109,10 +111,15 @@ func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.
 		if !topology.RootTrees.Contains(tree) {
 			continue
 		}
-		if links := m.countBusyLinks(topology.Children[tree], transport.Broadcast); links.isBlocked() {
-			blocked.Add(tree)
-			isUplinkBusy = isUplinkBusy || links.isUplinkBusy()
+		links := m.countBusyLinks(topology.Children[tree], transport.Broadcast)
+		if links.isUplinkBusy() {
+			m.pacer.drainEndTime = m.getNow() + maxDrainTime
 		}
+		isDraining := links.busyRemoteCount > 0 && m.getNow() < m.pacer.drainEndTime && m.config.Broadcast.AreLinksSlow()
+		if isDraining || links.isBlocked() {
+			blocked.Add(tree)
+		}
+		isUplinkBusy = isUplinkBusy || isDraining || links.isUplinkBusy()
 	}
 	if m.pacer.addSample(m.getNow(), isUplinkBusy) {
 		m.pacer.pacedUntil = m.getNow() + limits.SlowLinkPeriod

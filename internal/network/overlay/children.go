@@ -35,7 +35,7 @@ func (o *Overlay) selectChildren(topology *Topology, tree Tree, ownRank int) (ch
 		if parentCounts[rank+1] = parentCounts[rank]; !validator.isConnected {
 			continue
 		}
-		if o.view.IsAvailable(index) && !validator.received.isLagging && validator.getDistance(siteRoundTrip) != otherSite {
+		if o.isPresent(index) && !validator.received.isLagging && validator.getDistance(siteRoundTrip) != otherSite {
 			parentCounts[rank+1]++
 		}
 	}

@@ -109,7 +109,7 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 
 // selectParent chooses among the nearest usable validators that canBeParent allows. It takes the last that ranks
 // at most 1/fanout as high, or else the first. That shapes a heap, and a validator's failure moves only its own children.
-// A validator that is itself unavailable can take an unavailable parent, or else every validator of a returning site would be a root.
+// A validator that is itself absent can take an absent parent, or else every validator of a returning site would be a root.
 func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now time.Duration) (parent *peer) {
 	parentDistance := otherSite
 	ownIndex, _ := o.getRanked(tree, ownRank)
@@ -118,7 +118,7 @@ func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now t
 		if !canBeParent(rank, candidate.received.isLagging, ownRank, topology.IsLagging) {
 			continue
 		}
-		isUsable := o.view.IsAvailable(index) || (!o.view.IsAvailable(ownIndex) && !o.view.Excluded.Contains(index))
+		isUsable := o.isPresent(index) || (!o.isPresent(ownIndex) && !o.view.Excluded.Contains(index))
 		if !candidate.isConnected || !isUsable || candidate.avoidance.isActive(now) || now < candidate.refusalEndTimes[tree] {
 			continue
 		}
@@ -131,4 +131,9 @@ func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now t
 		}
 	}
 	return parent
+}
+
+// isPresent includes a demoted validator. Slow links get honest proposers demoted, and moving their trees would slow the links further.
+func (o *Overlay) isPresent(index int) bool {
+	return !o.view.Absent.Contains(index) && !o.view.Excluded.Contains(index)
 }
