@@ -248,3 +248,19 @@ func (c *consortium) listReports(query ledger.InstructionQuery) (reports []*ledg
 		}
 	}
 }
+
+// newUnsignedBatch is signRows with a signature of zeros, which execution does not check.
+func (c *settlementChain) newUnsignedBatch(rows []types.Transfer) *types.Batch {
+	body, firm := c.newBody(types.TransferBatch, rows), getOwner(rows[0].Debit)
+	body.Signers = []types.Signer{{Firm: firm, Key: c.Genesis.Firms[firm].Keys[0].PublicKey}}
+	return chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))
+}
+
+// newUnsignedBlock returns the next block with batches in slices without attestations, which execution does not check either.
+func (c *settlementChain) newUnsignedBlock(batches []*types.Batch) *types.Block {
+	var blockSlices []*types.Slice
+	for chunk := range slices.Chunk(batches, 8) {
+		blockSlices = append(blockSlices, types.NewSlice(chunk))
+	}
+	return types.NewBlock(c.state.GetView().Context, c.getTime()+1000, 0, blockSlices, nil, nil)
+}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -17,7 +16,7 @@ type offsetting struct {
 	// positions is in the order of first use, and positionIndexes finds an account's.
 	positions       []offsetPosition
 	positionIndexes map[types.AccountID]int32
-	// shortPositions holds the indexes of the positions that may be short, in the order in which they became so.
+	// shortPositions holds the indexes of the short positions that dropDebits has yet to visit.
 	shortPositions []int32
 }
 
@@ -37,18 +36,18 @@ type offsetEffect struct {
 // offsetPosition is one account.
 type offsetPosition struct {
 	id types.AccountID
-	// surplus is its available balance after all candidates that are not dropped.
-	surplus wideAmount
-	// debits has the candidates that need its funds. If isSorted, they ascend by need, and for equal needs the newest is first.
-	debits   []offsetDebit
-	isSorted bool
-	// isChanged says that InstructionSet.uncheckedAccounts has it.
-	isChanged bool
+	// surplus is its available balance after all candidates that are not dropped, and capacity that after only their credits.
+	surplus, capacity wideAmount
+	// debits has the candidates that need its funds, and may have dropped ones.
+	debits []offsetDebit
+	// isListed says that shortPositions has it, and isChanged that InstructionSet.uncheckedAccounts does.
+	isSorted, isListed, isChanged bool
 }
 
 type offsetDebit struct {
-	need, sequence uint64
-	candidate      int32
+	need      wideAmount
+	sequence  uint64
+	candidate int32
 }
 
 // offsetInstructions settles instructions of which none is funded by itself.
@@ -57,17 +56,10 @@ func (c *closingStep) offsetInstructions() {
 	for firm := range getIndexedFirms(&c.instructions.queues) {
 		o.addFirmCandidates(firm)
 	}
-	for index := range o.positions {
-		if o.positions[index].surplus.isNegative() {
-			o.shortPositions = append(o.shortPositions, int32(index))
-		}
-	}
-	for _, index := range o.shortPositions {
-		o.dropUnneededDebits(&o.positions[index])
-	}
-	o.dropUntilFunded()
+	o.dropDebits(o.dropUnfundable)
+	o.dropDebits(o.dropSmallest)
 	o.dropUnauthorized()
-	o.dropUntilFunded()
+	o.dropDebits(o.dropSmallest)
 	for _, candidate := range o.listSelected() {
 		c.moveAmounts(candidate.instruction)
 		c.endInstruction(candidate.instruction, types.StatusSettled)
@@ -111,13 +103,15 @@ func (o *offsetting) addCandidate(instruction *Instruction) {
 		if !isKnown {
 			o.accounts.reserveAccounts(1)
 			available := o.getAvailable(&o.accounts.resolveAccount(debit.account).accountRecord)
-			index, o.positions = int32(len(o.positions)), append(o.positions, offsetPosition{id: debit.account, surplus: toWideAmount(available)})
+			index, o.positions = int32(len(o.positions)), append(o.positions, offsetPosition{id: debit.account, surplus: toWideAmount(available), capacity: toWideAmount(available)})
 			o.positionIndexes[debit.account] = index
 		}
 		position := &o.positions[index]
 		position.surplus, o.effects = position.surplus.add(debit.need.negate()), append(o.effects, offsetEffect{debit.need, index})
-		if need := debit.need.clamp(); need > 0 {
-			position.debits = append(position.debits, offsetDebit{need, instruction.sequence, int32(len(o.candidates))})
+		if debit.need.clamp() > 0 {
+			position.debits = append(position.debits, offsetDebit{debit.need, instruction.sequence, int32(len(o.candidates))})
+		} else {
+			position.capacity = position.capacity.add(debit.need.negate())
 		}
 	}
 	o.candidates = append(o.candidates, offsetCandidate{instruction: instruction, firstEffect: firstEffect, endEffect: int32(len(o.effects))})
@@ -128,54 +122,93 @@ func (o *offsetting) getEffects(candidate *offsetCandidate) []offsetEffect {
 }
 
 func (o *offsetting) dropCandidate(candidate *offsetCandidate) {
+	if candidate.isDropped {
+		return
+	}
 	candidate.isDropped = true
 	for _, effect := range o.getEffects(candidate) {
 		position := &o.positions[effect.position]
-		wasShort := position.surplus.isNegative()
-		if position.surplus = position.surplus.add(effect.need); !wasShort && position.surplus.isNegative() {
-			o.shortPositions = append(o.shortPositions, effect.position)
+		if position.surplus = position.surplus.add(effect.need); effect.need.isNegative() {
+			position.capacity = position.capacity.add(effect.need)
+			o.listIfShort(effect.position)
 		}
 	}
 }
 
-func (p *offsetPosition) sortDebits() {
-	if !p.isSorted {
-		slices.SortFunc(p.debits, func(left, right offsetDebit) int {
-			return cmp.Or(cmp.Compare(left.need, right.need), cmp.Compare(right.sequence, left.sequence))
-		})
-		p.isSorted = true
+func (o *offsetting) listIfShort(index int32) {
+	if position := &o.positions[index]; position.surplus.isNegative() && !position.isListed {
+		position.isListed, o.shortPositions = true, append(o.shortPositions, index)
 	}
 }
 
-// dropUnneededDebits drops, largest first, the debits of position that are within its shortfall and whose payees stay funded without them.
-func (o *offsetting) dropUnneededDebits(position *offsetPosition) {
-	position.sortDebits()
-	for index := len(position.debits) - 1; index >= 0 && position.surplus.isNegative(); index-- {
-		debit := position.debits[index]
-		candidate := &o.candidates[debit.candidate]
-		if !candidate.isDropped && debit.need <= position.surplus.negate().clamp() && !slices.ContainsFunc(o.getEffects(candidate), func(effect offsetEffect) bool {
-			return effect.need.isNegative() && o.positions[effect.position].surplus.add(effect.need).isNegative()
-		}) {
-			o.dropCandidate(candidate)
-		}
+// dropDebits calls drop for each short position, and again whenever one that is short has lost a credit.
+func (o *offsetting) dropDebits(drop func(*offsetPosition)) {
+	for index := range o.positions {
+		o.listIfShort(int32(index))
 	}
-}
-
-// dropUntilFunded drops, for each short account in turn, the smallest debit that covers its shortfall, or else the largest.
-// An account without debits is not short, so it ends.
-func (o *offsetting) dropUntilFunded() {
 	for ; len(o.shortPositions) > 0; o.shortPositions = o.shortPositions[1:] {
 		position := &o.positions[o.shortPositions[0]]
-		for position.surplus.isNegative() {
-			position.sortDebits()
-			shortfall := position.surplus.negate().clamp()
-			index := sort.Search(len(position.debits)-1, func(index int) bool { return position.debits[index].need >= shortfall })
-			if candidate := &o.candidates[position.debits[index].candidate]; !candidate.isDropped {
-				o.dropCandidate(candidate)
-			}
-			position.debits = slices.Delete(position.debits, index, index+1)
+		position.isListed = false
+		drop(position)
+	}
+}
+
+// dropUnfundable drops the debits that exceed all that the account has and receives.
+func (o *offsetting) dropUnfundable(position *offsetPosition) {
+	if !position.isSorted {
+		slices.SortFunc(position.debits, func(left, right offsetDebit) int {
+			return cmp.Or(left.need.compare(right.need), cmp.Compare(right.sequence, left.sequence))
+		})
+		position.isSorted = true
+	}
+	for last := len(position.debits) - 1; last >= 0 && position.debits[last].need.compare(position.capacity) > 0; last-- {
+		o.dropCandidate(&o.candidates[position.debits[last].candidate])
+		position.debits = position.debits[:last]
+	}
+}
+
+// dropSmallest keeps each debit that fits after the larger ones that it has kept. Of equal ones it keeps the oldest, but first those
+// without which another account would be short.
+func (o *offsetting) dropSmallest(position *offsetPosition) {
+	o.dropUnfundable(position)
+	// Only the shortest prefix that covers the shortfall can lose a debit. remainder is the surplus without that prefix.
+	count, remainder := 0, position.surplus
+	for ; remainder.isNegative(); count++ {
+		if debit := position.debits[count]; !o.candidates[debit.candidate].isDropped {
+			remainder = remainder.add(debit.need)
 		}
 	}
+	for index := count - 1; index >= 0; index-- {
+		debit := &position.debits[index]
+		if o.candidates[debit.candidate].isDropped {
+			continue
+		}
+		if debit.need.compare(remainder) <= 0 {
+			remainder = remainder.add(debit.need.negate())
+			continue
+		}
+		if other := index + 1; other < len(position.debits) && position.debits[other].need == debit.need && o.isNeeded(debit) && !o.isNeeded(&position.debits[other]) {
+			*debit, position.debits[other] = position.debits[other], *debit
+		}
+		o.dropCandidate(&o.candidates[debit.candidate])
+	}
+	// The kept debits move to the end of the prefix, so the cost does not depend on the others.
+	first := count
+	for index := count - 1; index >= 0; index-- {
+		if !o.candidates[position.debits[index].candidate].isDropped {
+			first--
+			position.debits[first] = position.debits[index]
+		}
+	}
+	position.debits = position.debits[first:]
+}
+
+// isNeeded reports whether an account would be short without the credits of the candidate of debit. It holds for a dropped one.
+func (o *offsetting) isNeeded(debit *offsetDebit) bool {
+	candidate := &o.candidates[debit.candidate]
+	return candidate.isDropped || slices.ContainsFunc(o.getEffects(candidate), func(effect offsetEffect) bool {
+		return effect.need.isNegative() && o.positions[effect.position].surplus.add(effect.need).isNegative()
+	})
 }
 
 // listSelected returns the candidates that are not dropped, oldest first.

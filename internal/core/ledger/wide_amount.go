@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 
@@ -23,6 +24,10 @@ func (a wideAmount) add(other wideAmount) wideAmount {
 func (a wideAmount) negate() wideAmount { return wideAmount{^a.high, ^a.low}.add(wideAmount{low: 1}) }
 
 func (a wideAmount) isNegative() bool { return a.high < 0 }
+
+func (a wideAmount) compare(other wideAmount) int {
+	return cmp.Or(cmp.Compare(a.high, other.high), cmp.Compare(a.low, other.low))
+}
 
 // clamp returns the nearest value from 0 to 2^64-1. No balance reaches the latter.
 func (a wideAmount) clamp() uint64 {

@@ -1,0 +1,178 @@
+package chain_test
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestTwoRowsOffsetEachOther(t *testing.T) {
+	c := newFundedChain(t, 50)
+	c.expectOutcomes("a:waiting", c.signRows(newWaitingRow(0, 1, 100, "a")))
+	c.expectOutcomes("too large:waiting", c.signRows(newWaitingRow(1, 0, 151, "too large")))
+	c.expectOutcomes("b:waiting | a:settled b:settled", c.signRows(newWaitingRow(1, 0, 100, "b")))
+}
+
+func TestGroupIsCheckedOnItsNetEffectOnlyIfItAsks(t *testing.T) {
+	c := newFundedChain(t, 50)
+	signExchange := func(name string, amount types.Amount, isNet bool) *types.Batch {
+		return c.signGroup(newPlainRow(0, 1, 100, name+"1"), newRow(getUSD(1), getUSD(0), amount, name+"2", types.OptionalFields{IsNet: isNet}))
+	}
+	c.expectOutcomes("a1:insufficient_funds a2:group_failed b1:group_failed b2:insufficient_funds c1:settled c2:settled",
+		signExchange("a", 100, false), signExchange("b", 151, true), signExchange("c", 150, true))
+	c.expectBalance(getUSD(1), 0)
+}
+
+func TestRingSettlesInOneBlockDespiteUnfundableRows(t *testing.T) {
+	const firmCount, ringAmount = 40, 100
+	for _, blocking := range [][]types.Amount{nil, {1}, {ringAmount - 1}, {ringAmount}, {ringAmount + 1}, {types.MaxAmount}, {30, 30}, {70, 70, 5000}} {
+		for _, payee := range []types.FirmID{6, 8, 20, firmCount} {
+			c := newSettlementChain(t, firmCount+1, func(types.AccountID) types.Amount { return 0 })
+			c.isUnchecked = true
+			var batches []*types.Batch
+			for _, amount := range blocking {
+				batches = append(batches, c.signRows(newWaitingRow(7, payee, amount, c.newReference())))
+			}
+			for firm := range types.FirmID(firmCount) {
+				batches = append(batches, c.signRows(newWaitingRow(firm, (firm+1)%firmCount, ringAmount, "ring")))
+			}
+			// A row of the ring's amount to another member closes a smaller ring, or takes the place of firm 7's.
+			if count := countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled]; count != firmCount {
+				t.Errorf("with older rows of %v from firm 7 to firm %d, %d rows have settled, expected %d", blocking, payee, count, firmCount)
+			}
+		}
+	}
+}
+
+func TestOffsettingCursorReachesARowBehindALongQueue(t *testing.T) {
+	c := newFundedChain(t, 0)
+	c.isUnchecked = true
+	c.commit(append(c.signManyRows(10_000, func(reference string) types.Transfer { return newWaitingRow(0, 2, 1000, reference) }),
+		c.signRows(newWaitingRow(0, 1, 5, "a")), c.signRows(newWaitingRow(1, 0, 5, "b")))...)
+	c.expectOutcomes("")
+	c.state = restoreSnapshot(t, c.Fixture, c.state)
+	c.expectOutcomes("| a:settled b:settled")
+}
+
+// The three debits sum to 2^64, which is 0 in 64 bits.
+func TestUnfundedAmountsThatWrapCreateNoMoney(t *testing.T) {
+	c := newFundedChain(t, 0)
+	newRows := func(name string, fields types.OptionalFields) []types.Transfer {
+		return []types.Transfer{
+			newRow(getUSD(0), getUSD(1), types.MaxAmount, name+"1", fields), newRow(getUSD(0), getUSD(2), types.MaxAmount, name+"2", fields), newRow(getUSD(0), getUSD(3), 2, name+"3", fields),
+		}
+	}
+	c.expectOutcomes("a1:waiting a2:waiting a3:waiting b1:waiting b2:waiting b3:waiting c1:insufficient_funds c2:group_failed c3:group_failed",
+		c.signRows(newRows("a", waitFields)...), c.signGroup(newRows("b", waitFields)...), c.signGroup(newRows("c", types.OptionalFields{IsNet: true})...))
+	requireEqual(t, "shortfall", c.getReport(0, "b1").Shortfalls[0].Amount, types.MaxAmount)
+	c.expectOutcomes("back:waiting | a1:settled back:settled", c.signRows(newWaitingRow(1, 0, types.MaxAmount, "back")))
+}
+
+func TestDailyThresholdBoundsTheSumOfAnOffsetSet(t *testing.T) {
+	c := newFundedChain(t, 0)
+	c.commit(c.signAs(0, "limit", newDailyThreshold(100)))
+	c.expectOutcomes("a:waiting b:waiting c:waiting d:waiting | a:settled c:settled",
+		c.signRows(newWaitingRow(0, 1, 60, "a"), newWaitingRow(0, 1, 60, "b")), c.signRows(newWaitingRow(1, 0, 60, "c"), newWaitingRow(1, 0, 60, "d")))
+	c.expectOutcomes("| b:approval_required")
+}
+
+const dayFirmCount, dayBlockCount = 40, 600
+
+type dayPayment struct {
+	block        int
+	payer, payee types.FirmID
+	amount       types.Amount
+}
+
+// drawPaymentDay returns payments in order of time, between firms of Zipf sizes, with log-normal amounts.
+func drawPaymentDay(seed uint64, count int) (payments []dayPayment) {
+	random, cumulativeWeights := rand.New(rand.NewPCG(seed, 0)), []float64{1}
+	for rank := 2; rank <= dayFirmCount; rank++ {
+		cumulativeWeights = append(cumulativeWeights, cumulativeWeights[rank-2]+1/float64(rank))
+	}
+	drawFirm := func() types.FirmID {
+		index, _ := slices.BinarySearch(cumulativeWeights, random.Float64()*cumulativeWeights[dayFirmCount-1])
+		return types.FirmID(index)
+	}
+	for len(payments) < count {
+		if payer, payee := drawFirm(), drawFirm(); payer != payee {
+			payments = append(payments, dayPayment{random.IntN(dayBlockCount), payer, payee, 1 + types.Amount(math.Exp(16+1.6*random.NormFloat64()))})
+		}
+	}
+	slices.SortStableFunc(payments, func(left, right dayPayment) int { return cmp.Compare(left.block, right.block) })
+	return payments
+}
+
+// settlePaymentDay returns the share of the value that settles. A firm opens with its net debit of the day if grossShare is 0, and
+// otherwise with that share of its gross debits.
+func settlePaymentDay(t testing.TB, payments []dayPayment, grossShare float64) float64 {
+	var debits, credits [dayFirmCount]types.Amount
+	var totalValue, settledValue types.Amount
+	for _, payment := range payments {
+		debits[payment.payer], credits[payment.payee], totalValue = debits[payment.payer]+payment.amount, credits[payment.payee]+payment.amount, totalValue+payment.amount
+	}
+	c := newSettlementChain(t, dayFirmCount, func(id types.AccountID) types.Amount {
+		if firm := getOwner(id); grossShare == 0 {
+			return debits[firm] - min(debits[firm], credits[firm])
+		}
+		return types.Amount(grossShare * float64(debits[getOwner(id)]))
+	})
+	c.isUnchecked = true
+	for block, outcomeCount := 0, 0; block < dayBlockCount || outcomeCount > 0; block++ {
+		var rowsByPayer [dayFirmCount][]types.Transfer
+		for ; len(payments) > 0 && payments[0].block == block; payments = payments[1:] {
+			payment := payments[0]
+			rowsByPayer[payment.payer] = append(rowsByPayer[payment.payer], newWaitingRow(payment.payer, payment.payee, payment.amount, c.newReference()))
+		}
+		var batches []*types.Batch
+		for _, rows := range rowsByPayer {
+			if len(rows) > 0 {
+				batches = append(batches, c.newUnsignedBatch(rows))
+			}
+		}
+		results := chaintest.CommitBlock(c.state, c.newUnsignedBlock(batches)).Results
+		for _, outcome := range results.GetOutcomes() {
+			if outcome.Status == types.StatusSettled {
+				settledValue += outcome.Transfer.Amount
+			}
+		}
+		outcomeCount = results.GetOutcomeCount()
+	}
+	if settledValue == totalValue {
+		requireEqual(t, "open instructions", len(c.listReports(ledger.InstructionQuery{})), 0)
+	}
+	return float64(settledValue) / float64(totalValue)
+}
+
+func TestPaymentDaySettlesWithScarceFunds(t *testing.T) {
+	for seed := uint64(1); seed <= 3 && (seed == 1 || !testing.Short()); seed++ {
+		payments := drawPaymentDay(seed, 20_000)
+		for grossShare, expected := range map[float64]float64{0: 1, 0.005: 0.6} {
+			if share := settlePaymentDay(t, payments, grossShare); share < expected {
+				t.Errorf("seed %d with a gross share of %v settles %.4f of the value, expected at least %v", seed, grossShare, share, expected)
+			}
+		}
+	}
+}
+
+// BenchmarkPaymentDay reports the share of the value that settles.
+func BenchmarkPaymentDay(b *testing.B) {
+	for _, paymentCount := range []int{5000, 20_000, 100_000} {
+		for _, grossShare := range []float64{0, 0.002, 0.005, 0.02} {
+			b.Run(fmt.Sprintf("payments=%d/share=%v", paymentCount, grossShare), func(b *testing.B) {
+				for b.Loop() {
+					for seed := uint64(1); seed <= 3; seed++ {
+						b.ReportMetric(100*settlePaymentDay(b, drawPaymentDay(seed, paymentCount), grossShare), fmt.Sprint("percent-of-seed", seed))
+					}
+				}
+			})
+		}
+	}
+}
