@@ -250,8 +250,8 @@ func (c *consortium) listReports(query ledger.InstructionQuery) (reports []*ledg
 }
 
 // newUnsignedBatch is signRows with a signature of zeros, which execution does not check.
-func (c *settlementChain) newUnsignedBatch(rows []types.Transfer) *types.Batch {
-	body, firm := c.newBody(types.TransferBatch, rows), getOwner(rows[0].Debit)
+func (c *settlementChain) newUnsignedBatch(firm types.FirmID, rows []types.Transfer) *types.Batch {
+	body := c.newBody(types.TransferBatch, rows)
 	body.Signers = []types.Signer{{Firm: firm, Key: c.Genesis.Firms[firm].Keys[0].PublicKey}}
 	return chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))
 }

@@ -51,6 +51,21 @@ func TestRingSettlesInOneBlockDespiteUnfundableRows(t *testing.T) {
 	}
 }
 
+func TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow(t *testing.T) {
+	const firmCount = 40
+	for seed := range uint64(20) {
+		c, random := newSettlementChain(t, firmCount, func(types.AccountID) types.Amount { return 0 }), rand.New(rand.NewPCG(seed, 0))
+		c.isUnchecked = true
+		var batches []*types.Batch
+		for rank, index := range random.Perm(firmCount) {
+			firm := types.FirmID(index)
+			batches = append(batches, c.signRows(newWaitingRow(firm, (firm+1+types.FirmID(random.IntN(firmCount-1)))%firmCount, 1000<<rank, "unfundable"),
+				newWaitingRow(firm, (firm+1)%firmCount, 100, "ring")))
+		}
+		requireEqual(t, fmt.Sprint("settled rows of seed ", seed), countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled], firmCount)
+	}
+}
+
 func TestOffsettingCursorReachesARowBehindALongQueue(t *testing.T) {
 	c := newFundedChain(t, 0)
 	c.isUnchecked = true
@@ -134,7 +149,7 @@ func settlePaymentDay(t testing.TB, payments []dayPayment, grossShare float64) f
 		var batches []*types.Batch
 		for _, rows := range rowsByPayer {
 			if len(rows) > 0 {
-				batches = append(batches, c.newUnsignedBatch(rows))
+				batches = append(batches, c.newUnsignedBatch(getOwner(rows[0].Debit), rows))
 			}
 		}
 		results := chaintest.CommitBlock(c.state, c.newUnsignedBlock(batches)).Results
