@@ -38,6 +38,8 @@ func (e *Execution) closeBlock(blockTime types.Time) {
 	step.expireInstructions()
 	step.releaseInstructions()
 	step.offsetInstructions()
+	slices.Sort(e.instructions.uncheckedAccounts)
+	e.instructions.uncheckedAccounts = slices.Compact(e.instructions.uncheckedAccounts)
 }
 
 // GetInstructions returns the instructions after the batches so far. The result is valid until the next batch.
@@ -99,21 +101,25 @@ type release struct {
 // its need at the account at which it is queued, and only a changed account can have got that.
 func (c *closingStep) releaseInstructions() {
 	set := c.instructions
-	unchecked := set.uncheckedAccounts
+	unchecked := slices.Clone(set.uncheckedAccounts)
 	if set.uncheckedAccounts = nil; set.queues.isEmpty() {
 		return
 	}
 	r := &release{closingStep: c, headSequences: map[types.AccountID]uint64{}, legCounts: make([]int, len(c.directory.Firms))}
 	for index := range c.accounts.slots {
 		if account := &c.accounts.slots[index]; account.mayHaveQueue && account.state == overlayModified {
-			account.mayHaveQueue = set.findQueued(&account.accountRecord, math.MaxUint64) != 0
-			r.updateHead(account.id)
+			unchecked = append(unchecked, account.id)
 		}
 	}
+	slices.Sort(unchecked) // Adjacent lookups share their cache lines.
 	c.accounts.reserveAccounts(len(unchecked))
-	for _, id := range unchecked {
-		r.updateHead(id)
+	for _, id := range slices.Compact(unchecked) {
+		if r.updateHead(id); r.headSequences[id] == 0 {
+			account := &c.accounts.resolveAccount(id).accountRecord
+			account.mayHaveQueue = account.mayHaveQueue && set.findQueued(account, math.MaxUint64) != 0
+		}
 	}
+	r.prefetchHeads()
 	for len(r.heads) > 0 {
 		if head := heap.Pop(&r.heads).(queueHead); r.headSequences[head.account] == head.sequence {
 			r.tryHead(head)
@@ -123,8 +129,38 @@ func (c *closingStep) releaseInstructions() {
 		set.queues.setValue(set.editor, instruction.getQueueKey(), instruction.queue.need)
 		set.uncheckedAccounts = append(set.uncheckedAccounts, instruction.Legs[instruction.queue.leg].Debit)
 	}
-	slices.Sort(set.uncheckedAccounts)
-	set.uncheckedAccounts = slices.Compact(set.uncheckedAccounts)
+}
+
+// prefetchInstructionCount is the number of instructions whose cache misses are taken together.
+const prefetchInstructionCount = 64
+
+func prefetchInstructions(instructions []*Instruction) {
+	var loaded uint32
+	for _, instruction := range instructions {
+		loaded += uint32(len(instruction.Legs)) + uint32(instruction.sequence) + uint32(toInteger(instruction.Match == nil))
+	}
+	for _, instruction := range instructions {
+		loaded += uint32(instruction.Legs[0].Debit) + uint32(instruction.Legs[0].Kind)
+	}
+	keepLoaded(loaded)
+}
+
+// prefetchHeads loads the first heads' instructions, and the credit account of the first leg of each.
+func (r *release) prefetchHeads() {
+	for heads := range slices.Chunk(r.heads[:min(len(r.heads), maxFirmLegBudget)], prefetchInstructionCount) {
+		var instructions [prefetchInstructionCount]*Instruction
+		var ids [prefetchInstructionCount]types.AccountID
+		var accounts [prefetchInstructionCount]*overlayAccount
+		for index, head := range heads {
+			instructions[index] = r.instructions.table.findInstruction(head.sequence)
+		}
+		prefetchInstructions(instructions[:len(heads)])
+		for index, instruction := range instructions[:len(heads)] {
+			ids[index] = instruction.Legs[0].Credit
+		}
+		r.accounts.reserveAccounts(len(heads))
+		r.accounts.resolveAccounts(accounts[:len(heads)], ids[:len(heads)])
+	}
 }
 
 // updateHead follows each change of the available balance or the queue of the account with id.

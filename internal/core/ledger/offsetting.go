@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -13,81 +14,109 @@ type offsetting struct {
 	*closingStep
 	candidates []offsetCandidate
 	effects    []offsetEffect
-	// positions is in the order of first use, and positionIndexes finds an account's.
+	// positions has each account that a candidate needs funds of, in the order of the first such candidate.
 	positions       []offsetPosition
 	positionIndexes map[types.AccountID]int32
 	// shortPositions holds the indexes of the short positions that dropDebits has yet to visit.
 	shortPositions []int32
+	// debits is the memory of those of all positions, and entries and ids are scratch space.
+	debits  []offsetDebit
+	entries []indexEntry
+	ids     []types.AccountID
 }
+
+var idleOffsettings = sync.Pool{New: func() any { return &offsetting{positionIndexes: map[types.AccountID]int32{}} }}
 
 type offsetCandidate struct {
 	instruction *Instruction
+	sequence    uint64
 	// Its elements of offsetting.effects are those from firstEffect to endEffect.
 	firstEffect, endEffect int32
 	isDropped              bool
 }
 
-// offsetEffect is a netDebit of a candidate.
+// offsetEffect is a netDebit of a candidate. position is -1 for an account that cannot be short.
 type offsetEffect struct {
 	need     wideAmount
+	account  types.AccountID
 	position int32
 }
 
 // offsetPosition is one account.
 type offsetPosition struct {
-	id types.AccountID
 	// surplus is its available balance after all candidates that are not dropped, and capacity that after only their credits.
 	surplus, capacity wideAmount
-	// debits has the candidates that need its funds, and may have dropped ones.
-	debits []offsetDebit
-	// isListed says that shortPositions has it, and isChanged that InstructionSet.uncheckedAccounts does.
-	isSorted, isListed, isChanged bool
+	// debits has the candidates that need its funds, and may have dropped ones. It starts with debitCount elements.
+	debits     []offsetDebit
+	debitCount int32
+	// isListed says that shortPositions has it.
+	isSorted, isListed bool
 }
 
 type offsetDebit struct {
 	need      wideAmount
-	sequence  uint64
 	candidate int32
 }
 
 // offsetInstructions settles instructions of which none is funded by itself.
 func (c *closingStep) offsetInstructions() {
-	o := &offsetting{closingStep: c, positionIndexes: map[types.AccountID]int32{}}
+	o := idleOffsettings.Get().(*offsetting)
+	defer o.release()
+	o.closingStep = c
 	for firm := range getIndexedFirms(&c.instructions.queues) {
 		o.addFirmCandidates(firm)
 	}
+	o.addEffects()
+	o.sumPositions()
 	o.dropDebits(o.dropUnfundable)
 	o.dropDebits(o.dropSmallest)
 	o.dropUnauthorized()
 	o.dropDebits(o.dropSmallest)
 	for _, candidate := range o.listSelected() {
 		c.moveAmounts(candidate.instruction)
-		c.endInstruction(candidate.instruction, types.StatusSettled)
-		o.markUnchecked(candidate)
+		o.endCandidate(candidate, types.StatusSettled)
 	}
+}
+
+func (o *offsetting) release() {
+	clear(o.candidates)
+	clear(o.positionIndexes)
+	o.closingStep, o.candidates, o.effects, o.positions, o.ids = nil, o.candidates[:0], o.effects[:0], o.positions[:0], o.ids[:0]
+	idleOffsettings.Put(o)
 }
 
 // addFirmCandidates takes the firm's share from the queues of its accounts, starting at its cursor, and advances that.
 func (o *offsetting) addFirmCandidates(firm types.FirmID) {
-	state, legCount := o.instructions.editFirm(firm), 0
+	state, maxLegCount := o.instructions.editFirm(firm), o.legBudget/2
+	o.entries = o.entries[:0]
 	start, cursor := getFirmKey(firm, 0, 0), state.offsetCursor
 	if cursor.isLess(start) {
 		cursor = start
 	}
-	state.offsetCursor = indexKey{}
 	for lap, first := range [...]indexKey{cursor, start} {
 		for entry := range getFirmEntries(o.instructions.queues, first) {
-			if lap == 1 && !entry.key.isLess(cursor) {
+			if len(o.entries) > maxLegCount || (lap == 1 && !entry.key.isLess(cursor)) {
 				break
 			}
-			if legCount >= o.legBudget/2 {
-				state.offsetCursor = entry.key
+			o.entries = append(o.entries, entry)
+		}
+	}
+	state.offsetCursor = indexKey{}
+	legCount := 0
+	for entries := range slices.Chunk(o.entries, prefetchInstructionCount) {
+		var instructions [prefetchInstructionCount]*Instruction
+		for index, entry := range entries {
+			instructions[index] = o.instructions.table.findInstruction(entry.key.getSequence())
+		}
+		prefetchInstructions(instructions[:len(entries)])
+		for index, instruction := range instructions[:len(entries)] {
+			switch {
+			case legCount >= maxLegCount:
+				state.offsetCursor = entries[index].key
 				return
-			}
-			// A cycle is net already, and is larger than a firm's share.
-			if instruction := o.instructions.table.findInstruction(entry.key.getSequence()); instruction.Kind == CycleInstruction || instruction.GetEffectiveDeadline() <= o.horizon {
+			case instruction.Kind == CycleInstruction || instruction.GetEffectiveDeadline() <= o.horizon: // A cycle is net already, and can exceed a firm's share.
 				legCount++
-			} else {
+			default:
 				legCount += len(instruction.Legs)
 				o.addCandidate(instruction)
 			}
@@ -99,22 +128,64 @@ func (o *offsetting) addCandidate(instruction *Instruction) {
 	firstEffect := int32(len(o.effects))
 	o.buffers.netDebits = instruction.appendNetDebits(o.buffers.netDebits[:0])
 	for _, debit := range o.buffers.netDebits {
-		index, isKnown := o.positionIndexes[debit.account]
-		if !isKnown {
-			o.accounts.reserveAccounts(1)
-			available := o.getAvailable(&o.accounts.resolveAccount(debit.account).accountRecord)
-			index, o.positions = int32(len(o.positions)), append(o.positions, offsetPosition{id: debit.account, surplus: toWideAmount(available), capacity: toWideAmount(available)})
-			o.positionIndexes[debit.account] = index
-		}
-		position := &o.positions[index]
-		position.surplus, o.effects = position.surplus.add(debit.need.negate()), append(o.effects, offsetEffect{debit.need, index})
+		effect := offsetEffect{debit.need, debit.account, -1}
 		if debit.need.clamp() > 0 {
-			position.debits = append(position.debits, offsetDebit{debit.need, instruction.sequence, int32(len(o.candidates))})
-		} else {
-			position.capacity = position.capacity.add(debit.need.negate())
+			effect.position = o.getPositionIndex(debit.account)
+			o.positions[effect.position].debitCount++
+		}
+		o.effects = append(o.effects, effect)
+	}
+	o.candidates = append(o.candidates, offsetCandidate{instruction: instruction, sequence: instruction.sequence, firstEffect: firstEffect, endEffect: int32(len(o.effects))})
+}
+
+// getPositionIndex adds the position of the account with id unless it exists.
+func (o *offsetting) getPositionIndex(id types.AccountID) int32 {
+	if last := len(o.ids) - 1; last >= 0 && o.ids[last] == id { // The queues are in the order of their accounts.
+		return int32(last)
+	}
+	index, isKnown := o.positionIndexes[id]
+	if !isKnown {
+		index, o.positions, o.ids = int32(len(o.positions)), append(o.positions, offsetPosition{}), append(o.ids, id)
+		o.positionIndexes[id] = index
+	}
+	return index
+}
+
+// addEffects gives each position its debits, and the sums of its effects.
+func (o *offsetting) addEffects() {
+	o.debits = slices.Grow(o.debits[:0], len(o.effects))
+	unused := o.debits[:len(o.effects)]
+	for index := range o.positions {
+		o.positions[index].debits = takePrefix(&unused, int(o.positions[index].debitCount))[:0]
+	}
+	for candidateIndex := range o.candidates {
+		effects := o.getEffects(&o.candidates[candidateIndex])
+		for index := range effects {
+			effect := &effects[index]
+			if effect.position >= 0 {
+				position := &o.positions[effect.position]
+				position.surplus, position.debits = position.surplus.add(effect.need.negate()), append(position.debits, offsetDebit{effect.need, int32(candidateIndex)})
+			} else if positionIndex, isKnown := o.positionIndexes[effect.account]; isKnown {
+				position := &o.positions[positionIndex]
+				effect.position, position.capacity = positionIndex, position.capacity.add(effect.need.negate())
+			}
 		}
 	}
-	o.candidates = append(o.candidates, offsetCandidate{instruction: instruction, firstEffect: firstEffect, endEffect: int32(len(o.effects))})
+}
+
+// sumPositions adds the available balances, and completes the surpluses.
+func (o *offsetting) sumPositions() {
+	o.accounts.reserveAccounts(len(o.ids))
+	var accounts [2 * prefetchRowCount]*overlayAccount
+	for first := 0; first < len(o.ids); first += len(accounts) {
+		ids := o.ids[first:min(first+len(accounts), len(o.ids))]
+		o.accounts.resolveAccounts(accounts[:len(ids)], ids)
+		for offset, account := range accounts[:len(ids)] {
+			position := &o.positions[first+offset]
+			position.capacity = position.capacity.add(toWideAmount(o.getAvailable(&account.accountRecord)))
+			position.surplus = position.surplus.add(position.capacity)
+		}
+	}
 }
 
 func (o *offsetting) getEffects(candidate *offsetCandidate) []offsetEffect {
@@ -127,6 +198,9 @@ func (o *offsetting) dropCandidate(candidate *offsetCandidate) {
 	}
 	candidate.isDropped = true
 	for _, effect := range o.getEffects(candidate) {
+		if effect.position < 0 {
+			continue
+		}
 		position := &o.positions[effect.position]
 		if position.surplus = position.surplus.add(effect.need); effect.need.isNegative() {
 			position.capacity = position.capacity.add(effect.need)
@@ -157,7 +231,10 @@ func (o *offsetting) dropDebits(drop func(*offsetPosition)) {
 func (o *offsetting) dropUnfundable(position *offsetPosition) {
 	if !position.isSorted {
 		slices.SortFunc(position.debits, func(left, right offsetDebit) int {
-			return cmp.Or(left.need.compare(right.need), cmp.Compare(right.sequence, left.sequence))
+			if order := left.need.compare(right.need); order != 0 {
+				return order
+			}
+			return cmp.Compare(o.candidates[right.candidate].sequence, o.candidates[left.candidate].sequence)
 		})
 		position.isSorted = true
 	}
@@ -207,7 +284,7 @@ func (o *offsetting) dropSmallest(position *offsetPosition) {
 func (o *offsetting) isNeeded(debit *offsetDebit) bool {
 	candidate := &o.candidates[debit.candidate]
 	return candidate.isDropped || slices.ContainsFunc(o.getEffects(candidate), func(effect offsetEffect) bool {
-		return effect.need.isNegative() && o.positions[effect.position].surplus.add(effect.need).isNegative()
+		return effect.position >= 0 && effect.need.isNegative() && o.positions[effect.position].surplus.add(effect.need).isNegative()
 	})
 }
 
@@ -219,7 +296,7 @@ func (o *offsetting) listSelected() (selected []*offsetCandidate) {
 		}
 	}
 	slices.SortFunc(selected, func(left, right *offsetCandidate) int {
-		return cmp.Compare(left.instruction.sequence, right.instruction.sequence)
+		return cmp.Compare(left.sequence, right.sequence)
 	})
 	return selected
 }
@@ -229,21 +306,22 @@ func (o *offsetting) listSelected() (selected []*offsetCandidate) {
 func (o *offsetting) dropUnauthorized() {
 	var sums dailySums
 	for _, candidate := range o.listSelected() {
+		o.accounts.reserveAccounts(2 * len(candidate.instruction.Legs))
 		if status := o.checkSettlement(candidate.instruction, o.blockTime); status != types.StatusSettled {
 			o.dropCandidate(candidate)
-			o.endInstruction(candidate.instruction, status)
-			o.markUnchecked(candidate)
+			o.endCandidate(candidate, status)
 		} else if len(o.directory.listMissingFirms(candidate.instruction, &sums)) > 0 {
 			o.dropCandidate(candidate)
 		}
 	}
 }
 
-// markUnchecked leaves the queues at the accounts of the ended candidate to the next block's release.
-func (o *offsetting) markUnchecked(candidate *offsetCandidate) {
+// endCandidate also leaves the queues at the candidate's accounts to the next block's release.
+func (o *offsetting) endCandidate(candidate *offsetCandidate, status types.Status) {
+	o.endInstruction(candidate.instruction, status)
 	for _, effect := range o.getEffects(candidate) {
-		if position := &o.positions[effect.position]; !position.isChanged {
-			position.isChanged, o.instructions.uncheckedAccounts = true, append(o.instructions.uncheckedAccounts, position.id)
+		if o.accounts.resolveAccount(effect.account).mayHaveQueue {
+			o.instructions.uncheckedAccounts = append(o.instructions.uncheckedAccounts, effect.account)
 		}
 	}
 }
