@@ -24,7 +24,7 @@ func (s *State) FindInstruction(firm types.FirmID, reference string) (*ledger.In
 	return s.ledger.FindInstruction(firm, reference, view.Context.ParentTime), view.GetHeight() - 1
 }
 
-// FindInstructionByID is FindInstruction for the id of a post, or of rows that have waited for an approval.
+// FindInstructionByID is FindInstruction for an id; see ledger.Instruction.HasID.
 func (s *State) FindInstructionByID(id action.GroupID) (*ledger.InstructionReport, types.Height) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -66,14 +66,26 @@ func TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow(t *testing.T) {
 	}
 }
 
-func TestOffsettingCursorReachesARowBehindALongQueue(t *testing.T) {
+// With cursors in lockstep, the two rows would never be candidates in the same block.
+func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) {
+	const shareLength, maxBlockCount = 4096, 100
 	c := newFundedChain(t, 0)
 	c.isUnchecked = true
-	c.commit(append(c.signManyRows(10_000, func(reference string) types.Transfer { return newWaitingRow(0, 2, 1000, reference) }),
-		c.signRows(newWaitingRow(0, 1, 5, "a")), c.signRows(newWaitingRow(1, 0, 5, "b")))...)
-	c.expectOutcomes("")
-	c.state = restoreSnapshot(t, c.Fixture, c.state)
-	c.expectOutcomes("| a:settled b:settled")
+	signUnfundable := func(firm types.FirmID, count int) []*types.Batch {
+		return c.signManyRows(count, func(reference string) types.Transfer { return newWaitingRow(firm, 2, 1000, reference) })
+	}
+	c.commit(slices.Concat([]*types.Batch{c.signRows(newWaitingRow(0, 1, 5, "a"))}, signUnfundable(0, 3*shareLength-1),
+		signUnfundable(1, 3*shareLength/2), []*types.Batch{c.signRows(newWaitingRow(1, 0, 5, "b"))}, signUnfundable(1, 3*shareLength/2-1))...)
+	restored := restoreSnapshot(t, c.Fixture, c.state)
+	for range maxBlockCount {
+		result := c.commit()
+		requireEqual(t, "context after a snapshot", chaintest.CommitBlock(restored, result.Block).NextView.Context, result.NextView.Context)
+		if result.Results.GetOutcomeCount() > 0 {
+			requireEqual(t, "outcomes", describeOutcomes(result), "| a:settled b:settled")
+			return
+		}
+	}
+	t.Errorf("the rows have not settled in %d blocks", maxBlockCount)
 }
 
 // The three debits sum to 2^64, which is 0 in 64 bits.

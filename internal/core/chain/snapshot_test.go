@@ -20,7 +20,15 @@ func newPopulatedChain() (*chaintest.Fixture, *chain.State, *chain.Result) {
 	first := commitEvidence(state, chaintest.NewEquivocation(state.GetView(), 1))
 	chaintest.CommitBlock(state, newBlockWithParticipation(first, 0, 1, 2).WithReport(newReport(3)))
 	transfers := fixture.SignTransfers(0, 2, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b"))
-	return fixture, state, chaintest.CommitBatches(state, transfers)
+	batches := []*types.Batch{transfers}
+	for index, tradeID := range []string{"T", "T", "U"} { // A matched trade that lacks funds, and a cancelled one.
+		firm := types.FirmID(index % 2)
+		side := &action.PostInstruction{Rows: newExchange(1).Rows, Deadline: farDeadline, TradeID: tradeID, Counterparty: 1 - firm, Reserves: firm == 0}
+		side.Rows[1].Amount = 5000
+		batches = append(batches, fixture.SignAction(getSigner(firm), 2, "side "+tradeID, side))
+	}
+	batches = append(batches, fixture.SignAction(getSigner(0), 2, "cancel", &action.CancelInstruction{Reference: "side U"}))
+	return fixture, state, chaintest.CommitBatches(state, batches...)
 }
 
 func TestEverySnapshotByteIsAuthenticated(t *testing.T) {
@@ -69,7 +77,8 @@ func FuzzDecodeResults(f *testing.F) {
 	// Only the outcomes of an action depend on the salt key.
 	c := newConsortium(f)
 	result := chaintest.CommitBatches(c.state, c.signAction(getSigner(0), &action.Mint{Movement: moveUSD(0, 1)}),
-		c.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b")))
+		c.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b")),
+		c.signAction(getSigner(0), &action.PostInstruction{Rows: newExchange(1).Rows, Deadline: c.Genesis.Time + 1, TradeID: "T", Counterparty: 1}))
 	f.Add(result.Results.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := ledger.DecodeResults(result.Block, data); err == nil {

@@ -82,6 +82,14 @@ func TestAffirmationEndsTheOwnSideAndCarriesOnlyItsReservation(t *testing.T) {
 	c.expectBalance(getUSD(0), 20)
 }
 
+func TestSecondKeyApprovesAMatchedTradeByTheIDOfItsOwnSide(t *testing.T) {
+	c, side := newFundedChain(t, 100), newSide(0, "T", 10)
+	c.commit(c.signAs(0, "key", &action.SetKeys{Keys: []types.FirmKey{newFirmKey(50, types.RoleApprove)}}), c.signAs(0, "limit", newDailyThreshold(5)))
+	c.expectOutcomes("sell:pending trade/0/T:pending buy:pending trade/1/T:pending", c.signAs(1, "sell", newSide(1, "T", 10)), c.signAs(0, "buy", side))
+	c.commit(c.signAction(chaintest.Signer{KeyNumber: 50}, &action.ApproveGroup{Group: side.GetID(0, "buy")}))
+	c.expectBalance(getUSD(0), 90)
+}
+
 func TestDifferingFieldOfTwoSides(t *testing.T) {
 	for expected, rows := range map[string][]action.GroupRow{
 		"leg_count":     newTradeLegs(10)[:1],

@@ -7,9 +7,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxSignatureActions bounds one firm's enactments and rotations in one block. They verify signatures
-// during execution, which Parameters.MaxBlockSignatures does not count.
-const maxSignatureActions = 8
+// maxCostlyActions bounds one firm's actions in one block whose cost their size does not bound: enactments and rotations, which
+// verify signatures that Parameters.MaxBlockSignatures does not count, and approvals of cycles, which store all legs again.
+const maxCostlyActions = 8
 
 // Refusal is why an action changed nothing. Only Status is replicated.
 type Refusal struct {
@@ -149,12 +149,12 @@ func isPermittedInStatus(decoded action.Action, status FirmStatus) bool {
 // getFirm returns the acting firm, in the execution's own directory.
 func (e *actionExecution) getFirm() *Firm { return &e.directory.Firms[e.signer.Firm] }
 
-func (e *actionExecution) countSignatureAction() *Refusal {
-	if e.signatureActionCounts == nil {
-		e.signatureActionCounts = map[types.FirmID]int{}
+func (e *actionExecution) countCostlyAction() *Refusal {
+	if e.costlyActionCounts == nil {
+		e.costlyActionCounts = map[types.FirmID]int{}
 	}
-	if e.signatureActionCounts[e.signer.Firm]++; e.signatureActionCounts[e.signer.Firm] > maxSignatureActions {
-		return newRefusal(types.StatusLimitExceeded, "a firm may submit %d proposals and rotations in one block", maxSignatureActions)
+	if e.costlyActionCounts[e.signer.Firm]++; e.costlyActionCounts[e.signer.Firm] > maxCostlyActions {
+		return newRefusal(types.StatusLimitExceeded, "a firm may submit %d proposals, rotations and approvals of cycles in one block", maxCostlyActions)
 	}
 	return nil
 }

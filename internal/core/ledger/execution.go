@@ -28,8 +28,8 @@ type Execution struct {
 	results          *Results
 	buffers          executionBuffers
 	scheme           types.Scheme
-	// signatureActionCounts counts each firm's actions that verify signatures during execution.
-	signatureActionCounts map[types.FirmID]int
+	// costlyActionCounts counts each firm's actions toward maxCostlyActions.
+	costlyActionCounts map[types.FirmID]int
 }
 
 // executionBuffers is the memory that each committed execution passes to the next.

@@ -52,7 +52,7 @@ func (d *Directory) countVotes(enact *action.Enact, validators *types.ValidatorS
 }
 
 func (e *actionExecution) enactProposal(enact *action.Enact) *Refusal {
-	if refusal := e.countSignatureAction(); refusal != nil {
+	if refusal := e.countCostlyAction(); refusal != nil {
 		return refusal
 	}
 	proposal, now := &enact.Proposal, e.view.Context.ParentTime

@@ -77,7 +77,8 @@ type TradeSide struct {
 	Reference string
 	Deadline  types.Time
 
-	// tradeID is the counterparty's spelling.
+	// id is that of its post, which also finds the trade, or zero. tradeID is the counterparty's spelling.
+	id          action.GroupID
 	tradeID     string
 	payloadHash types.Hash
 }
@@ -108,7 +109,8 @@ type Instruction struct {
 	sequence uint64
 	// payloadHash is that of the post of a trade.
 	payloadHash types.Hash
-	// hasID says that GetID finds the instruction. Rows that were authorized from the start save that index entry.
+	// id is the result of GetID if hasID, once the set has the instruction.
+	id    action.GroupID
 	hasID bool
 	queue queuePosition
 	// hash is zero until getHash computes it.
@@ -136,8 +138,15 @@ func (i *Instruction) IsOpen() bool { return i.EndStatus == 0 }
 
 // GetID returns the id that an action.ApproveGroup names.
 func (i *Instruction) GetID() action.GroupID {
+	if i.id != (action.GroupID{}) {
+		return i.id
+	}
 	return action.GetInstructionID(i.Firm, i.Reference, i.listRows(), i.Deadline, i.TradeID)
 }
+
+// HasID reports whether GetID finds the instruction. It does not for rows that cannot need an approval, because no debited
+// firm had a threshold when they were opened. That saves most waiting rows an index entry.
+func (i *Instruction) HasID() bool { return i.hasID }
 
 // GetEffectiveDeadline returns the block time at which the instruction expires: the earlier deadline of its sides.
 func (i *Instruction) GetEffectiveDeadline() types.Time {

@@ -112,7 +112,7 @@ func (e *actionExecution) checkMirroredPosts(post *Instruction) *Refusal {
 			id = new(other.GetID())
 		}
 		for _, group := range e.directory.Firms[party].Groups {
-			if group.GetState(e.view.Context.ParentTime) == GroupPending && slices.Equal(sortRows(slices.Clone(group.Rows)), rows) {
+			if group.GetState(e.view.Context.ParentTime) == GroupPending && slices.Contains(group.Rows, rows[0]) && slices.Equal(sortRows(slices.Clone(group.Rows)), rows) {
 				id = &group.ID
 			}
 		}
@@ -188,7 +188,7 @@ func (e *actionExecution) postTradeSide(side *Instruction, isReserving bool) (re
 	other := e.instructions.findUnmatchedSide(side.Counterparty, side.Firm, side.TradeID)
 	if other != nil && other.Deadline > e.view.Context.ParentTime && slices.Equal(other.listSortedRows(), side.listSortedRows()) {
 		if refusal = e.checkReservations(side.Legs, nil); refusal == nil {
-			e.matchTrade(other, &TradeSide{Reference: side.Reference, Deadline: side.Deadline, tradeID: side.TradeID, payloadHash: side.payloadHash}, isReserving)
+			e.matchTrade(other, &TradeSide{Reference: side.Reference, Deadline: side.Deadline, id: side.GetID(), tradeID: side.TradeID, payloadHash: side.payloadHash}, isReserving)
 			e.status = types.StatusPending
 		}
 	} else if refusal = e.checkMirroredPosts(side); refusal == nil {
@@ -278,6 +278,11 @@ func (e *actionExecution) approveInstruction(instruction *Instruction) *Refusal 
 	}
 	if e.status = types.StatusApproved; instruction.IsAllegedAgainst(firm) {
 		return e.affirmTrade(instruction)
+	}
+	if instruction.Kind == CycleInstruction {
+		if refusal := e.countCostlyAction(); refusal != nil {
+			return refusal
+		}
 	}
 	approved := instruction.clone()
 	approved.Approvals = e.directory.addApproval(instruction.Approvals, e.signer, true)

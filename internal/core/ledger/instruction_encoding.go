@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -65,6 +66,7 @@ func (i *Instruction) appendTo(buffer []byte) []byte {
 		if buffer = codec.AppendBool(buffer, i.Match != nil); i.Match != nil {
 			buffer = codec.AppendBytes(codec.AppendBytes(buffer, i.Match.Reference), i.Match.tradeID)
 			buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(i.Match.Deadline)), i.Match.payloadHash[:]...)
+			buffer = append(buffer, i.Match.id[:]...)
 		}
 	}
 	if buffer = append(buffer, byte(i.EndStatus)); !i.IsOpen() {
@@ -86,7 +88,7 @@ func readInstruction(reader *codec.Reader) *Instruction {
 		if reader.ReadBool() {
 			i.Match = &TradeSide{
 				Reference: reader.ReadString(types.MaxReferenceLength), tradeID: reader.ReadString(types.MaxTradeIDLength),
-				Deadline: types.ReadTime(reader), payloadHash: types.ReadHash(reader),
+				Deadline: types.ReadTime(reader), payloadHash: types.ReadHash(reader), id: action.GroupID(types.ReadHash(reader)),
 			}
 		}
 	}

@@ -76,7 +76,7 @@ func (l *Ledger) FindInstruction(firm types.FirmID, reference string, parentTime
 	return l.newReport(l.instructions.findByReference(firm, reference))
 }
 
-// FindInstructionByID is FindInstruction for the id of a post, or of rows that have waited for an approval.
+// FindInstructionByID is FindInstruction for an id; see Instruction.HasID.
 func (l *Ledger) FindInstructionByID(id action.GroupID, parentTime types.Time) *InstructionReport {
 	if groups, index := l.directory.findGroup(id); index >= 0 {
 		return l.newReport(l.convertGroup(groups[index], parentTime))
@@ -127,7 +127,7 @@ func (l *Ledger) getInstructionsFrom(party *types.FirmID, first uint64, parentTi
 // convertGroup describes group as an instruction. Its End is zero while no outcome shows its expiry.
 func (l *Ledger) convertGroup(group *PendingGroup, parentTime types.Time) *Instruction {
 	poster, state := group.ID.GetPoster(), group.GetState(parentTime)
-	instruction := &Instruction{Kind: PostedGroupInstruction, Firm: poster, Reference: group.Reference, Deadline: group.Deadline, Approvals: group.Approvals, End: group.End}
+	instruction := &Instruction{Kind: PostedGroupInstruction, Firm: poster, Reference: group.Reference, Deadline: group.Deadline, Approvals: group.Approvals, End: group.End, hasID: true}
 	instruction.EndStatus = [...]types.Status{GroupSettled: types.StatusSettled, GroupWithdrawn: types.StatusWithdrawn, GroupExpired: types.StatusExpired}[state]
 	if state == GroupSettled || state == GroupWithdrawn {
 		instruction.End.Index++

@@ -142,6 +142,7 @@ func (e *Execution) openRows(draft *Instruction, batch *types.Batch, outcomeInde
 	instruction.Reference, instruction.Position = instruction.Legs[0].Reference, e.getPosition(outcomeIndex)
 	for _, signer := range batch.Signers {
 		instruction.Approvals = e.directory.addApproval(instruction.Approvals, signer, true)
+		instruction.hasID = instruction.hasID || len(e.directory.Firms[signer.Firm].Thresholds) > 0
 	}
 	e.openInstruction(instruction)
 }

@@ -148,7 +148,7 @@ func (e *Execution) replaceInstruction(instruction, updated *Instruction) {
 // storeInstruction adds instruction to the set, and to the queues once it is authorized. Its first position depends on no balance.
 func (e *Execution) storeInstruction(instruction *Instruction) {
 	instruction.queue = queuePosition{isQueued: instruction.queue.isQueued || (instruction.Kind != PostedGroupInstruction && e.directory.isAuthorized(instruction))}
-	if instruction.hasID = instruction.hasID || instruction.Kind.IsPost() || !instruction.queue.isQueued; instruction.queue.isQueued {
+	if instruction.queue.isQueued {
 		e.buffers.netDebits = instruction.appendNetDebits(e.buffers.netDebits[:0])
 		first := e.buffers.netDebits[0]
 		instruction.queue.leg, instruction.queue.need = first.leg, first.need.clamp()

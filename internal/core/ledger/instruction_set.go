@@ -106,6 +106,9 @@ func (i *Instruction) appendLookupHashes(hashes []uint64) []uint64 {
 	if i.hasID {
 		hashes = append(hashes, maphash.Comparable(lookupSeed, i.GetID()))
 	}
+	if i.Match != nil && i.Match.Reference != "" {
+		hashes = append(hashes, maphash.Comparable(lookupSeed, i.Match.id))
+	}
 	if i.isUnmatched() {
 		hashes = append(hashes, maphash.Comparable(lookupSeed, getTradeKey(i.Firm, i.Counterparty, i.TradeID)))
 	}
@@ -152,7 +155,11 @@ func (s *InstructionSet) hasRoom(firm types.FirmID, legCount int) bool {
 // HasOpenInstructions reports whether a block has a closing step.
 func (s *InstructionSet) HasOpenInstructions() bool { return !s.deadlines.isEmpty() }
 
+// addInstruction takes an instruction that nothing else reads yet.
 func (s *InstructionSet) addInstruction(instruction *Instruction) {
+	if instruction.hasID {
+		instruction.id = instruction.GetID()
+	}
 	s.table.setInstruction(s.editor, instruction.sequence, instruction)
 	s.updateIndexes(instruction, 1)
 }
@@ -283,7 +290,9 @@ func (s *InstructionSet) findByReference(firm types.FirmID, reference string) *I
 }
 
 func (s *InstructionSet) findByID(id action.GroupID) *Instruction {
-	return s.findByHash(maphash.Comparable(lookupSeed, id), func(instruction *Instruction) bool { return instruction.hasID && instruction.GetID() == id })
+	return s.findByHash(maphash.Comparable(lookupSeed, id), func(instruction *Instruction) bool {
+		return (instruction.Match != nil && instruction.Match.Reference != "" && instruction.Match.id == id) || (instruction.hasID && instruction.GetID() == id)
+	})
 }
 
 // findUnmatchedSide returns the side that firm has open against counterparty with tradeID or a lookalike, or nil.

@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -85,7 +88,8 @@ func (o *offsetting) release() {
 	idleOffsettings.Put(o)
 }
 
-// addFirmCandidates takes the firm's share from the queues of its accounts, starting at its cursor, and advances that.
+// addFirmCandidates takes the firm's share from the queues of its accounts, starting at its cursor, and advances that by a
+// pseudorandom part of the share. With equal steps, two rows in two long queues might never be candidates in the same block.
 func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 	state, maxLegCount := o.instructions.editFirm(firm), o.legBudget/2
 	o.entries = o.entries[:0]
@@ -102,17 +106,17 @@ func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 		}
 	}
 	state.offsetCursor = indexKey{}
-	legCount := 0
+	legCount, entryCount := 0, 0
 	for entries := range slices.Chunk(o.entries, prefetchInstructionCount) {
 		var instructions [prefetchInstructionCount]*Instruction
 		for index, entry := range entries {
 			instructions[index] = o.instructions.table.findInstruction(entry.key.getSequence())
 		}
 		prefetchInstructions(instructions[:len(entries)])
-		for index, instruction := range instructions[:len(entries)] {
+		for _, instruction := range instructions[:len(entries)] {
 			switch {
 			case legCount >= maxLegCount:
-				state.offsetCursor = entries[index].key
+				state.offsetCursor = o.entries[1+o.drawNumber(firm)%uint64(entryCount)].key
 				return
 			case instruction.Kind == CycleInstruction || instruction.GetEffectiveDeadline() <= o.horizon: // A cycle is net already, and can exceed a firm's share.
 				legCount++
@@ -120,8 +124,13 @@ func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 				legCount += len(instruction.Legs)
 				o.addCandidate(instruction)
 			}
+			entryCount++
 		}
 	}
+}
+
+func (o *offsetting) drawNumber(firm types.FirmID) uint64 {
+	return xxhash.Sum64(appendFirmID(binary.BigEndian.AppendUint64(nil, uint64(o.view.GetHeight())), firm))
 }
 
 func (o *offsetting) addCandidate(instruction *Instruction) {

@@ -83,7 +83,7 @@ func (e *actionExecution) requireOwnValidator(name string) (int, *Refusal) {
 }
 
 func (e *actionExecution) rotateValidator(validator types.Validator, proof *action.OwnershipProof) *Refusal {
-	if refusal := e.countSignatureAction(); refusal != nil {
+	if refusal := e.countCostlyAction(); refusal != nil {
 		return refusal
 	}
 	index, refusal := e.requireOwnValidator(validator.Name)
