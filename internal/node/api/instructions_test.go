@@ -119,6 +119,9 @@ func TestPartyFindsOnlyItsOwnOutcomesUnderAnotherFirmsReference(t *testing.T) {
 		_, err := getTransfer(firm, reference)
 		messages[strings.Replace(expectErrorCode(t, err, codePermissionDenied).Message, reference, "", 1)] = true
 	}
+	node.commitBatches(node.signRows(3, newTransfer(3, 2, 1, "paid")))
+	_, err := callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: "firm03", Reference: "paid"}, node.signFirmToken(1))
+	expectErrorCode(t, err, codeHistoryUnavailable)
 	if len(messages) != 1 {
 		t.Errorf("the refusals are %v, expected one that does not tell whether the reference is used", messages)
 	}

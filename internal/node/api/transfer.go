@@ -88,6 +88,9 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 		return parsePosition(request.Position)
 	}
 	firm, err := s.findFirm(request.Firm)
+	if err == nil && !caller.canReadReferences(firm) {
+		err = s.checkIndexesFirm(firm) // The window alone would tell a used reference from an unused one.
+	}
 	if err != nil {
 		return types.Position{}, err
 	}
