@@ -218,6 +218,10 @@ func (r *actionReplay) replayApproval(i *instruction) {
 	if !r.isApplicable(i, failures, func() bool { return i.isApprover(firm) }) {
 		return
 	}
+	if i.kind == cycleKind && r.peekOutcome().Status == types.StatusLimitExceeded { // The model does not count a block's costly actions.
+		r.expectStatus(types.StatusLimitExceeded)
+		return
+	}
 	if i.kind != postedGroupKind {
 		r.expectStatus(types.StatusApproved)
 		r.addApproval(i, r.signer)

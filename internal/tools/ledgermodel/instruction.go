@@ -45,7 +45,8 @@ type instruction struct {
 	legs      []leg
 	deadline  types.Time
 	approvals []types.Signer
-	id        action.GroupID
+	// id and secondID, which is that of a matched side, are zero if absent.
+	id, secondID action.GroupID
 	// references are the reference outcomes that follow the legs of a trade.
 	references                []types.Outcome
 	trade                     tradeKey
@@ -203,14 +204,13 @@ func (c *Chain) bookLegs(i *instruction) {
 	}
 }
 
-// indexInstruction makes i findable by its present references and its id.
+// indexInstruction makes i findable by its present references and ids.
 func (c *Chain) indexInstruction(i *instruction) {
 	for _, key := range i.listKeys() {
 		c.openByKey[key] = i
 	}
-	if i.id != (action.GroupID{}) {
-		c.openByID[i.id] = i
-	}
+	c.openByID[i.id], c.openByID[i.secondID] = i, i
+	delete(c.openByID, action.GroupID{})
 }
 
 func (c *Chain) openInstruction(i *instruction) {
@@ -238,6 +238,7 @@ func (c *Chain) expectEnd(i *instruction, status types.Status) {
 		delete(c.openByKey, key)
 	}
 	delete(c.openByID, i.id)
+	delete(c.openByID, i.secondID)
 	c.open = slices.DeleteFunc(c.open, func(other *instruction) bool { return other == i })
 	c.Counts[i.kind+" ended as "+status.String()]++
 	if releaseReservations(i.legs); status != types.StatusSettled {

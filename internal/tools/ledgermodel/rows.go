@@ -46,7 +46,8 @@ func (c *Chain) replayRows(rows []types.Transfer, signers []types.Signer, isGrou
 		i.approvals = nil // The signers of a batch never count as two approvals of a row that settles at once.
 		c.bookLegs(i)
 	case types.StatusWaiting:
-		if i.isAuthorized = c.hasAllKeys(i); !i.isAuthorized { // Only rows that wait for a key have an id.
+		i.isAuthorized = c.hasAllKeys(i)
+		if slices.ContainsFunc(signers, func(signer types.Signer) bool { return len(c.firms[signer.Firm].thresholds) > 0 }) { // No other row needs an id.
 			i.id = action.GetInstructionID(i.getOwner(), rows[0].Reference, groupRows, i.deadline, "")
 		}
 		setReservations(i.legs, asksForReservation)

@@ -47,6 +47,7 @@ func (r *actionReplay) replayPost(post *action.PostInstruction) {
 		if first := r.findOpenSide(post.Counterparty, i.trade); first != nil && haveSameLegs(first, i) {
 			r.Counts["trade matched"]++
 			first.references, first.deadline = append(first.references, r.newReferenceOutcome(r.reference, r.hash)), min(first.deadline, i.deadline)
+			first.secondID = i.id
 			r.joinTrade(first, i)
 			return
 		}
