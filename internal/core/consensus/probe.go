@@ -143,7 +143,7 @@ func (p *prober) probeValidators(indexes []int) {
 		if !p.isCommitteeMember(p.selfIndex) {
 			return
 		}
-		p.silence.reportAt = min(p.silence.reportAt, p.getNow()+p.getReportDelay())
+		p.silence.reportAt = min(p.silence.reportAt, p.getNow()+p.getReportDelay(p.round.proposer))
 	}
 	for _, index := range indexes {
 		p.sendProbe(index)

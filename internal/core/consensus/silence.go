@@ -52,7 +52,7 @@ func (p *prober) reportSilence(now time.Duration) {
 	p.silence.reportAt = never
 	for _, index := range p.listComingProposers() {
 		probe, isPending := p.pending[p.getPeer(index)]
-		switch dueAt := probe.firstSentAt + p.getReportDelay(); {
+		switch dueAt := probe.firstSentAt + p.getReportDelay(index); {
 		case p.silence.isReported[index] || (!isPending && p.isReachable(index)):
 		case isPending && now < dueAt:
 			p.silence.reportAt = min(p.silence.reportAt, dueAt)
@@ -65,7 +65,11 @@ func (p *prober) reportSilence(now time.Duration) {
 	}
 }
 
-func (p *prober) getReportDelay() time.Duration {
+// getReportDelay is longer for a later proposer, whose link has been idle.
+func (p *prober) getReportDelay(index int) time.Duration {
+	if index != p.round.proposer {
+		return p.config.Timing.ProposalTimeout + p.timer.getNetworkDelay()
+	}
 	return p.config.Timing.ProposalTimeout/4 + p.timer.getNetworkDelay()
 }
 

@@ -75,7 +75,8 @@ func (c *cluster) checkSummedVote(sender *node, sum types.SignedStatement) {
 	if !c.config.hasVoteGroups || !sender.hasKey {
 		return
 	}
-	if validators := c.findValidators(sum.Statement); validators != nil {
+	// A validator that is the whole set never releases its prevotes.
+	if validators := c.findValidators(sum.Statement); validators != nil && validators.GetCount() > 1 {
 		if index, isValidator := validators.FindPublicKey(sender.getKey().GetPublicKey()); isValidator && sum.Signers.Contains(index) {
 			c.checkStatement(sender, sum.Statement)
 		}
@@ -100,7 +101,9 @@ func (c *cluster) checkStatement(signer *node, statement types.Statement) {
 			c.checkSingleDecision(statement)
 		}
 	}
-	c.adversary.handleVote(signer, statement)
+	if c.adversary.handleVote(signer, statement); c.config.hasVoteGroups {
+		c.adversary.sendFalseSum(statement)
+	}
 }
 
 // checkSelfConsistency is the promise that no evidence can name an honest validator. It restates the
