@@ -55,7 +55,7 @@ func rankValidators(validators *types.ValidatorSet) []int {
 // getRanked returns the index and the peer of the validator with rank in tree. Each tree starts at another part of the ranking.
 func (o *Overlay) getRanked(tree Tree, rank int) (int, *peer) {
 	index := o.ranking[(rank+int(tree)*len(o.ranking)/TreeCount)%len(o.ranking)]
-	return index, o.peerIndexes[o.view.Validators.GetValidator(index).NodeKey]
+	return index, o.validators[index]
 }
 
 func (o *Overlay) getSiteRoundTrip() time.Duration {

@@ -91,6 +91,8 @@ type Overlay struct {
 	view *schedule.View
 	// ranking lists the indexes of the validators in the order of their ranks in tree 0.
 	ranking []int
+	// validators holds the peer of each index.
+	validators []*peer
 	// peers lists the validators and the linked followers in a deterministic order, and peerIndexes indexes it.
 	peers       []*peer
 	peerIndexes map[transport.PeerID]*peer
@@ -145,9 +147,10 @@ func (o *Overlay) SetView(view *schedule.View) {
 		previous := o.view
 		o.view = view
 		if previous == nil || previous.Validators.GetHash() != view.Validators.GetHash() {
-			o.ranking = rankValidators(view.Validators)
+			o.ranking, o.validators = rankValidators(view.Validators), nil
 			for _, validator := range view.Validators.GetValidators() {
-				o.getPeer(validator.NodeKey).refusalEndTimes = [TreeCount]time.Duration{}
+				member := o.getPeer(validator.NodeKey)
+				o.validators, member.refusalEndTimes = append(o.validators, member), [TreeCount]time.Duration{}
 			}
 			o.updateTopology()
 		} else if !slices.Equal(previous.Absent, view.Absent) || !slices.Equal(previous.Excluded, view.Excluded) {
@@ -224,7 +227,8 @@ func (o *Overlay) updateTopology() {
 		return
 	}
 	now := o.config.Loop.GetMonotonicTime()
-	o.nextUpdateTime = now + minUpdateInterval
+	// An update visits every peer.
+	o.nextUpdateTime = now + max(minUpdateInterval, minUpdateInterval*time.Duration(len(o.ranking))/transport.MaxDirectFanout)
 	for _, each := range o.peers {
 		each.roundTrip, each.isConnected = o.config.Network.GetRoundTrip(each.id)
 	}

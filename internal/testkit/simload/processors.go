@@ -30,19 +30,19 @@ func (c *Cluster) attachProcessor(n *Node, options *Options) {
 	n.Process.TakeCPUTime = func() time.Duration {
 		previousTime := n.cpuTime
 		n.cpuTime = signatureTime*time.Duration(n.Signatures.GetVerifiedCount()) + rowTime*time.Duration(1+options.ExtraRowCount)*time.Duration(n.GetExecutedRowCount()) +
-			messageTime*time.Duration(n.messageCount) + options.PairingTime*time.Duration(n.pairingCount)
+			messageTime*time.Duration(n.messageCount) + options.PairingTime/2*time.Duration(n.pairingCount)
 		return time.Duration(factor * int64(n.cpuTime-previousTime))
 	}
 }
 
-// countingScheme counts the signature checks of node.
+// countingScheme counts the pairings of node: one for each signature check, and one more for each call.
 type countingScheme struct {
 	modelscheme.Scheme
 	node *Node
 }
 
 func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
-	s.node.pairingCount++
+	s.node.pairingCount += 1 + len(checks)
 	return s.Scheme.Verify(checks...)
 }
 

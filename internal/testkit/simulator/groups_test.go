@@ -30,6 +30,21 @@ func TestRandomFaultsBreakNoPromiseWithVoteGroups(t *testing.T) {
 	}
 }
 
+// These runs check the fair schedule, and that no honest proposer is complained about.
+func TestTimelyRunsBreakNoPromiseWithVoteGroups(t *testing.T) {
+	for seed := range *groupedSeedCount / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			scheduler := simnet.NewScheduler(seed)
+			config := drawTimelyConfig(scheduler)
+			config.hasVoteGroups = true
+			if result := newCluster(scheduler, config, nil).runSteps(seed, (*cluster).runTimely); result.Violation != nil {
+				t.Error(result.Violation)
+			}
+		})
+	}
+}
+
 // No sum and no relayed proposal arrives, and the first rounds reach only half of the validators.
 func TestBlocksAreCommittedAndConfirmedWithoutAnyAggregator(t *testing.T) {
 	runScriptWithSeed(t, 0, func(config *clusterConfig) {
