@@ -81,7 +81,8 @@ func TestLargeSetDemotesACensorAfterItsSecondTurn(t *testing.T) {
 			node.Fault = CensoringProposers
 		}
 	}
-	report := runLargeSetLoad(cluster, duration)
+	// Only a batch of the first 300 ms of a height is overdue in time for an offer.
+	report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 40, TransfersPerBatch: 1, WarmUp: time.Second, Duration: duration}))
 	if firms := cluster.Nodes[0].State.GetView().ListPassedOverFirms(); len(firms) != 1 || firms[0].Firm != cluster.Chain.Genesis.Firms[censoringFirm].Name {
 		t.Errorf("%+v are passed over, expected firm %d:\n%v", firms, censoringFirm, report)
 	}

@@ -77,9 +77,16 @@ func (c *cluster) checkSummedVote(sender *node, sum types.SignedStatement) {
 	}
 	// A validator that is the whole set never releases its prevotes.
 	if validators := c.findValidators(sum.Statement); validators != nil && validators.GetCount() > 1 {
-		if index, isValidator := validators.FindPublicKey(sender.getKey().GetPublicKey()); isValidator && sum.Signers.Contains(index) {
-			c.checkStatement(sender, sum.Statement)
+		if index, isValidator := validators.FindPublicKey(sender.getKey().GetPublicKey()); !isValidator || !sum.Signers.Contains(index) {
+			return
 		}
+		// A vote can wait in its signer's tally for later rounds. The order of such a release says nothing about that of the signing.
+		if !c.votes.signers[sum.Statement].contains(sender.identity) && sender.signatures.marked.Compare(consensus.Position{Height: sum.Height, Round: sum.Round}) > 0 {
+			if c.votes.signers[sum.Statement] |= newKeySet(sender.identity); sender.isHonest() {
+				c.checkSelfConsistency(sender, sum.Statement)
+			}
+		}
+		c.checkStatement(sender, sum.Statement)
 	}
 }
 
