@@ -71,7 +71,7 @@ func runTests(t *testing.T, overlayPath string, arguments ...string) ([]byte, er
 }
 
 func TestEveryPatchApplies(t *testing.T) {
-	for _, candidate := range slices.Concat(mutants, scheduleMutants) {
+	for _, candidate := range slices.Concat(mutants, scheduleMutants, settlementMutants) {
 		t.Run(candidate.name, func(t *testing.T) { candidate.writeOverlay(t) })
 	}
 }
@@ -83,7 +83,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	if output, err := runTests(t, "", blackBox, simulator, blockSync); err != nil {
 		t.Fatalf("tests fail without a mutation (error %v):\n%s", err, output)
 	}
-	for _, candidate := range slices.Concat(mutants, scheduleMutants) {
+	for _, candidate := range slices.Concat(mutants, scheduleMutants, settlementMutants) {
 		t.Run(candidate.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", "-count=1", candidate.testPackage)

@@ -35,11 +35,14 @@ type comparison struct {
 	random    *rand.Rand
 	generator *Generator
 	blocks    []*ledgermodel.Block
+	// follower has the state before unreplayed, which it gets by replay as after a restart.
+	follower   *chain.State
+	unreplayed []*chain.Result
 }
 
 func newComparison(seed uint64) *comparison {
 	c := &comparison{fixture: chaintest.NewFixture(chaintest.Options{FirmCount: 3 + int(seed%3)}), random: rand.New(rand.NewPCG(seed, 0))}
-	c.state, c.model = c.fixture.NewState(), ledgermodel.NewChain(c.fixture.Genesis, c.fixture.Accounts)
+	c.state, c.follower, c.model = c.fixture.NewState(), c.fixture.NewState(), ledgermodel.NewChain(c.fixture.Genesis, c.fixture.Accounts)
 	c.generator = NewGenerator(Options{
 		Accounts: c.fixture.Accounts, Lifetime: lifetime, ReferencePrefix: "s-", AllowsCosigning: true,
 		GetKey: func(signer Signer) *crypto.Ed25519PrivateKey {
@@ -99,9 +102,9 @@ func (c *comparison) drawBlock() *types.Block {
 
 func (c *comparison) compareBlock() error {
 	block := c.drawBlock()
-	results := chaintest.CommitBlock(c.state, block).Results
-	replayed := ledgermodel.NewBlock(&block.Header, results.GetBatches(), results.GetOutcomes())
-	c.blocks = append(c.blocks, replayed)
+	result := chaintest.CommitBlock(c.state, block)
+	replayed := ledgermodel.NewBlock(&block.Header, result.Results.GetBatches(), result.Results.GetOutcomes())
+	c.blocks, c.unreplayed = append(c.blocks, replayed), append(c.unreplayed, result)
 	if err := c.model.ReplayBlock(replayed); err != nil {
 		return err
 	}
@@ -111,9 +114,20 @@ func (c *comparison) compareBlock() error {
 		}
 	}
 	if c.random.IntN(10) == 0 {
-		return c.restoreFromSnapshot()
+		return errors.Join(c.replayOnFollower(), c.restoreFromSnapshot())
 	}
 	return nil
+}
+
+func (c *comparison) replayOnFollower() error {
+	replay := c.follower.BeginReplay(types.Height(len(c.blocks)))
+	for _, result := range c.unreplayed {
+		if _, err := replay.ApplyBlock(result.Block, result.Results.Encode(), result.NextView.Context); err != nil {
+			return err
+		}
+	}
+	c.unreplayed = nil
+	return replay.Finish()
 }
 
 func (c *comparison) restoreFromSnapshot() (err error) {
