@@ -2,7 +2,7 @@
 //
 // An entry node keeps each submitted bundle until it is committed or inadmissible, and sends it to the roots of one tree
 // of the overlay. Bundles of peers wait unverified. A root verifies only as many as it may relay, and a proposer as many
-// as it may take, in equal shares. No vote depends on the mempool. See journal/data-path-flow-control.md.
+// as it may take, in weighted shares. No vote depends on the mempool. See journal/data-path-flow-control.md.
 package mempool
 
 import (
@@ -88,6 +88,7 @@ type Mempool struct {
 	pacer      pacer
 	draft      draft
 	pulls      pullBudget
+	weights    firmWeights
 	meter      capacityMeter
 	lag        lagDetector
 	audit      audit

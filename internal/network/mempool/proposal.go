@@ -32,7 +32,7 @@ type CutRequest struct {
 // Cut is the result of TakeBundles.
 type Cut struct {
 	Bundles []*types.Bundle
-	// MaxAge is the longest time that one of Bundles has waited at this node.
+	// MaxAge is the longest time that one of Bundles has waited at this node, unless its firm is failing.
 	MaxAge time.Duration
 	// HasBacklog says that a bundle waits for more of the budget, and IsVerifying that some are being verified.
 	HasBacklog, IsVerifying bool
@@ -90,7 +90,7 @@ func (m *Mempool) takeOwedBundles(request *CutRequest, cut *Cut) {
 	}
 }
 
-// takeFairBundles always takes the bundle after which its share is smallest.
+// takeFairBundles always takes the bundle after which its share is smallest for its weight.
 func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 	budget, maxCost := m.getBudget(), m.view.Parameters.MaxBlockWork
 	allowance := max(types.Work(request.BudgetFraction*float64(budget)), min(minBudget, budget))
@@ -99,33 +99,39 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 	if m.config.Broadcast.AreLinksSlow() {
 		lastTreeTime -= limits.SlowLinkLead
 	}
+	var totalWeight uint64
+	for _, owner := range m.store.shares {
+		owner.weight = m.weights.getShareWeight(owner.key)
+		totalWeight += owner.weight.value
+	}
 	for active := slices.Clone(m.store.shares); ; {
 		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil || owner.next.treeTime > lastTreeTime }); len(active) == 0 {
 			return
 		}
 		owner := slices.MinFunc(active, func(left, right *share) int {
-			return cmp.Compare(left.takenCost+left.next.cost, right.takenCost+right.next.cost)
+			return cmp.Compare(uint64(left.takenCost+left.next.cost)*right.weight.value, uint64(right.takenCost+right.next.cost)*left.weight.value)
 		})
 		blockCost := m.draft.cost + owner.next.cost
-		isWithinShare := owner.takenCost+owner.next.cost <= equalShare || m.hasSavedShare(owner, budget)
+		isWithinShare := owner.takenCost+owner.next.cost <= equalShare || m.hasSavedShare(owner, budget, totalWeight)
+		isFree := blockCost <= allowance && !cut.HasBacklog && (!owner.weight.isFailing || 2*blockCost <= allowance)
 		switch {
 		case owner.next.cost > maxCost: // No block can take it.
 			m.markVisited(owner.next)
-		case (blockCost <= allowance && !cut.HasBacklog) || (isWithinShare && blockCost <= types.Work(request.BudgetFraction*float64(maxCost))):
+		case isFree || (isWithinShare && blockCost <= types.Work(request.BudgetFraction*float64(maxCost))):
 			m.takeEntry(owner.next, request, cut)
 		default:
 			// The smaller bundles of larger shares must not use up the allowance that this one waits for.
-			cut.HasBacklog = cut.HasBacklog || blockCost <= budget
+			cut.HasBacklog = cut.HasBacklog || (blockCost <= budget && !owner.weight.isFailing)
 			active = slices.DeleteFunc(active, func(other *share) bool { return other == owner })
 		}
 	}
 }
 
-// hasSavedShare reports whether the first bundle of owner has waited for as many heights as its cost takes at an equal share.
+// hasSavedShare reports whether the first bundle of owner has waited for as many heights as its cost takes at its weight.
 // So a bundle of any size commits, but its size gains its firm nothing.
-func (m *Mempool) hasSavedShare(owner *share, budget types.Work) bool {
-	heightCount := types.Work(m.view.GetHeight() - owner.frontHeight)
-	return owner.next == owner.entries.getFront() && m.draft.cost <= budget && owner.next.cost*types.Work(len(m.store.shares)) <= heightCount*budget
+func (m *Mempool) hasSavedShare(owner *share, budget types.Work, totalWeight uint64) bool {
+	heightCount := uint64(m.view.GetHeight() - owner.frontHeight)
+	return owner.next == owner.entries.getFront() && m.draft.cost <= budget && uint64(owner.next.cost)*totalWeight <= heightCount*uint64(budget)*owner.weight.value
 }
 
 func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
@@ -145,5 +151,7 @@ func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 	m.draft.cost += cost
 	m.draft.signerCosts[getSignerShare(taken.Bundle)] += cost
 	m.store.sharesByKey[taken.shareKey].takenCost += cost
-	cut.Bundles, cut.MaxAge = append(cut.Bundles, taken.Bundle), max(cut.MaxAge, m.getNow()-taken.arrival.time)
+	if cut.Bundles = append(cut.Bundles, taken.Bundle); !m.weights.getShareWeight(taken.shareKey).isFailing {
+		cut.MaxAge = max(cut.MaxAge, m.getNow()-taken.arrival.time)
+	}
 }

@@ -128,16 +128,17 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 	if proposerIndex > 0 {
 		lookahead /= lookaheadDivisor
 	}
+	hasRelaySpace, hasLookaheadSpace := m.store.relayed.newSpaceTest(relayWindow, m.weights), m.store.unvisited.newSpaceTest(lookahead, m.weights)
 	return func(candidate *lane) bool {
 		switch {
 		case candidate.source.isThrottled(now):
 			return false
 		case candidate.tree != noTree:
-			return !blockedTrees.Contains(candidate.tree) && m.store.relayed.hasSpace(candidate.origin, relayWindow)
+			return !blockedTrees.Contains(candidate.tree) && hasRelaySpace(candidate.origin)
 		case proposerIndex < 0 || (candidate.isDirect() && !m.hasTimeForPull(candidate)):
 			return false
 		default:
-			return candidate.source.kind == offerSource || m.store.unvisited.hasSpace(candidate.origin, lookahead)
+			return candidate.source.kind == offerSource || hasLookaheadSpace(candidate.origin)
 		}
 	}
 }

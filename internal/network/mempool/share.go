@@ -6,7 +6,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// shareKey names an equal part of a block: the admin actions of firm, its other bundles, or the bundles in which the
+// shareKey names a part of a block: the admin actions of firm, its other bundles, or the bundles in which the
 // entry nodes of entryFirm repeat a batch.
 type shareKey struct {
 	firm              types.FirmID
@@ -49,6 +49,8 @@ type share struct {
 	// next is the first entry that the draft has not visited, or nil. takenCost is the share's part of the draft.
 	next      *entry
 	takenCost types.Work
+	// weight is set by each cut.
+	weight weight
 }
 
 // origin is what the first bytes of a bundle say about it. It is a claim until the bundle is verified.
@@ -83,7 +85,19 @@ func (u *usage) removeEntry(removed *entry) {
 	u.totalCost -= removed.cost
 }
 
-// hasSpace lets any origin use what is free of limit, and otherwise an equal part of it.
-func (u *usage) hasSpace(owner origin, limit types.Work) bool {
-	return u.totalCost < limit || u.costs[owner]*types.Work(len(u.costs)) <= limit
+// newSpaceTest returns the test of whether an origin can add to u. It can use what is free of limit, and otherwise its weight's part.
+func (u *usage) newSpaceTest(limit types.Work, weights firmWeights) func(origin) bool {
+	var totalWeight uint64
+	return func(owner origin) bool {
+		own := weights.getWeight(owner.firm, owner.isAction)
+		if 2*u.totalCost < limit || (u.totalCost < limit && !own.isFailing) {
+			return true
+		}
+		if totalWeight == 0 {
+			for other := range u.costs {
+				totalWeight += weights.getWeight(other.firm, other.isAction).value
+			}
+		}
+		return uint64(u.costs[owner])*totalWeight <= uint64(limit)*own.value
+	}
 }

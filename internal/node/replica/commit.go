@@ -105,6 +105,7 @@ func (r *Replica) tryCommit() {
 	r.rememberCommit(result)
 	r.Evidence.HandleCommit(result, decision.Certificate)
 	r.Mempool.HandleCommit(block)
+	r.Mempool.HandleResults(result.Results, r.State.GetFirms())
 	r.Syncer.RecordBlockSize(block)
 	r.Broadcast.HandleCommit(block)
 	r.enterHeight(new(block.Header.GetCommit(decision.Certificate)))

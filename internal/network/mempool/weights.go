@@ -1,0 +1,80 @@
+package mempool
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Under contention, each firm gets a part of a block and of a root's window that follows its weight. So firms with a third of the
+// power cannot take much more than a third, however many they are. See journal/weighted-shares.md.
+const (
+	// A firm's weight is its part of the power in units of 1/weightScale, plus an equal part of 1/equalWeightDivisor.
+	weightScale, equalWeightDivisor = 1 << 16, 4
+	// A firm is failing while most of its recent rows have failed. Its weight is then divided by failingDivisor, and beyond
+	// its share it can fill only half of a window or a block. That costs no goodput.
+	failingDivisor = 8
+	// Each commit multiplies the row counts by rowDecay. Every firm is assumed to have priorRowCount accepted rows.
+	rowDecay, priorRowCount = 0.9, 256
+)
+
+// weight is the claim of a share or an origin.
+type weight struct {
+	value     uint64
+	isFailing bool
+}
+
+type firmRecord struct {
+	powerWeight                      uint64
+	acceptedRowCount, failedRowCount float64
+}
+
+// firmWeights is indexed by FirmID.
+type firmWeights []firmRecord
+
+// getWeight returns that of the transfers of firm, or of its actions, which its failed rows do not lower.
+func (w firmWeights) getWeight(firm types.FirmID, isAction bool) weight {
+	result := weight{value: weightScale / equalWeightDivisor / uint64(max(len(w), 1))}
+	if int(firm) >= len(w) {
+		return result
+	}
+	if result.value += w[firm].powerWeight; !isAction && w[firm].failedRowCount > w[firm].acceptedRowCount+priorRowCount {
+		result.value, result.isFailing = result.value/failingDivisor, true
+	}
+	result.value = max(result.value, 1)
+	return result
+}
+
+func (w firmWeights) getShareWeight(key shareKey) weight {
+	if key.isRepeat {
+		return w.getWeight(types.FirmID(len(w)), true)
+	}
+	return w.getWeight(key.firm, key.isAdmin)
+}
+
+// HandleResults updates the weights from the results of a committed block, and the firms after it. It precedes EnterRound.
+func (m *Mempool) HandleResults(results *ledger.Results, firms []ledger.Firm) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.weights = append(m.weights, make(firmWeights, max(len(firms)-len(m.weights), 0))...)
+	powers, totalPower := m.view.Validators.SumPowerByFirm(), m.view.Validators.GetTotalPower()
+	for id := range firms {
+		record := &m.weights[id]
+		record.powerWeight = uint64(weightScale * float64(powers[firms[id].Name]) / float64(totalPower))
+		record.acceptedRowCount, record.failedRowCount = rowDecay*record.acceptedRowCount, rowDecay*record.failedRowCount
+	}
+	for index, batch := range results.GetBatches() {
+		if firm := int(batch.Signers[0].Firm); batch.Kind != types.ActionBatch && firm < len(m.weights) {
+			m.weights[firm].addStatuses(results.GetStatuses(results.GetRangeAt(index)))
+		}
+	}
+}
+
+func (r *firmRecord) addStatuses(statuses []byte) {
+	acceptedCount := 0
+	for _, status := range statuses {
+		if types.Status(status).IsAccepted() || types.Status(status).IsInterim() {
+			acceptedCount++
+		}
+	}
+	r.acceptedRowCount, r.failedRowCount = r.acceptedRowCount+float64(acceptedCount), r.failedRowCount+float64(len(statuses)-acceptedCount)
+}

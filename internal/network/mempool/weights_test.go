@@ -1,0 +1,52 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// buildContendedBlock returns the work of each firm in a block, when the first firms have records and a backlog.
+func buildContendedBlock(t *testing.T, records ...firmRecord) map[types.FirmID]types.Work {
+	cluster := newSlowCluster(t)
+	for _, node := range cluster.nodes {
+		node.weights = append(append(firmWeights{}, records...), make(firmWeights, testFirmCount-len(records))...)
+	}
+	for firm := range types.FirmID(len(records)) {
+		cluster.submitBundles(cluster.nodes[firm], newBundles(firm, 0, 0, 300, 100)...)
+	}
+	cluster.commitBlock(cluster.buildBlock()...)
+	return sumFirmWork(cluster.buildBlock())
+}
+
+func TestSharesUnderContentionFollowThePower(t *testing.T) {
+	small := firmRecord{powerWeight: weightScale / 12}
+	work := buildContendedBlock(t, firmRecord{powerWeight: weightScale / 2}, small, small, small)
+	if work[0] < testBudget*55/100 || work[1] < testBudget/10 {
+		t.Errorf("the firms have the work %v, expected about 63%% of %d for firm 0, and 12%% for each other", work, testBudget)
+	}
+}
+
+func TestFirmsWhoseRowsFailYieldToTheOthers(t *testing.T) {
+	healthy := firmRecord{powerWeight: weightScale / 4, acceptedRowCount: 9000, failedRowCount: 1000}
+	failing := firmRecord{powerWeight: weightScale / 4, acceptedRowCount: 1000, failedRowCount: 9000}
+	if work := buildContendedBlock(t, healthy, failing, failing); work[0] < testBudget*3/4 || work[1] == 0 {
+		t.Errorf("the firms have the work %v, expected 80%% of %d for firm 0, and some for each other", work, testBudget)
+	}
+	if work := buildContendedBlock(t, failing); work[0] < testBudget*2/5 || work[0] > testBudget/2 {
+		t.Errorf("a failing firm alone has the work %d, expected up to half of %d", work[0], testBudget)
+	}
+}
+
+func TestFailingRowsDoNotLowerTheWeightOfAdminActions(t *testing.T) {
+	weights := firmWeights{{powerWeight: weightScale / 4}}
+	expected := weights.getShareWeight(shareKey{isAdmin: true})
+	statuses := make([]byte, 1000)
+	for index := range statuses {
+		statuses[index] = byte(types.StatusDuplicateReference)
+	}
+	if weights[0].addStatuses(statuses); !weights.getShareWeight(shareKey{}).isFailing || weights.getShareWeight(shareKey{isAdmin: true}) != expected {
+		t.Errorf("the weights are %+v and %+v, expected failing transfers, and %+v for admin actions",
+			weights.getShareWeight(shareKey{}), weights.getShareWeight(shareKey{isAdmin: true}), expected)
+	}
+}
