@@ -75,14 +75,13 @@ func (t *tableReader) formatDecimalDeclaration() string {
 	return flags + " (in a layout: decimal_separator = 'point' or 'comma')"
 }
 
-// declareColumns returns the columns of a payment file under their declared names. It refuses a contradictory layout.
-func declareColumns(layout client.FileLayout) ([]column, error) {
-	columns := slices.Clone(transferColumns)
+// declareColumns returns formatColumns under their declared names. It refuses a contradictory layout.
+func declareColumns(formatColumns []column, layout client.FileLayout) ([]column, error) {
+	columns := slices.Clone(formatColumns)
 	for _, name := range slices.Sorted(maps.Keys(layout.Columns)) {
-		index := slices.IndexFunc(columns, func(c column) bool { return c.name == name })
+		index := slices.IndexFunc(columns, func(c column) bool { return c.name == name && !c.isUnused })
 		if index < 0 || strings.TrimSpace(layout.Columns[name]) == "" {
-			return nil, fmt.Errorf("the layout maps column %q to %q; expected debit_account, credit_account, amount, asset, reference, group or offset_ms, and a name",
-				name, layout.Columns[name])
+			return nil, fmt.Errorf("the layout maps column %q to %q; expected one of %s, and a name", name, layout.Columns[name], formatColumnNames(columns))
 		}
 		columns[index].declaredName = layout.Columns[name]
 	}
@@ -101,6 +100,16 @@ func declareColumns(layout client.FileLayout) ([]column, error) {
 		}
 	}
 	return columns, nil
+}
+
+func formatColumnNames(columns []column) string {
+	var names []string
+	for _, column := range columns {
+		if !column.isUnused {
+			names = append(names, column.name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // freeTextColumns belong to the format of a payment file, and are never interpreted.
@@ -151,7 +160,7 @@ func (t *tableReader) checkUndeclaredColumns(columns []undeclaredColumn) error {
 }
 
 func (t *tableReader) describeGroupColumn() string {
-	if t.cellIndexes[groupColumn] >= 0 {
+	if len(t.columns) <= groupColumn || t.columns[groupColumn].isUnused || t.cellIndexes[groupColumn] >= 0 {
 		return ""
 	}
 	return ". For one that marks rows that settle all or none, pass " + formatColumnDeclaration([]string{"group"}) + " instead"

@@ -99,14 +99,19 @@ func needsLeadingMark(cell string) bool {
 type Writer struct {
 	csv   *csv.Writer
 	cells []string
+	// numberIndex is the index of the column of SetNumberColumn, or -1.
+	numberIndex int
 }
 
 // NewWriter writes the header row to output.
 func NewWriter(output io.Writer, columnNames ...string) *Writer {
-	writer := &Writer{csv: csv.NewWriter(bufio.NewWriterSize(output, 256<<10))}
+	writer := &Writer{csv: csv.NewWriter(bufio.NewWriterSize(output, 256<<10)), numberIndex: -1}
 	writer.WriteRow(columnNames...)
 	return writer
 }
+
+// SetNumberColumn declares that the caller computes the cells at index, so that a minus sign in them gets no mark.
+func (w *Writer) SetNumberColumn(index int) { w.numberIndex = index }
 
 // WriteRow writes one row. Flush reports errors. A formula gets a mark that lookalike.Fold ignores, so that a reference
 // copied from the output cannot pay again: an apostrophe at the start of a cell, and an acute accent inside it.
@@ -116,7 +121,7 @@ func (w *Writer) WriteRow(cells ...string) {
 		if hasSeparator(cell) {
 			w.cells[index] = innerFormulaPattern.ReplaceAllString(cell, "${1}\u00b4${2}")
 		}
-		if needsLeadingMark(cell) {
+		if index != w.numberIndex && needsLeadingMark(cell) {
 			w.cells[index] = "'" + w.cells[index]
 		}
 	}

@@ -131,7 +131,7 @@ func findColumn(columns []column, name string) int {
 	if index := slices.IndexFunc(columns, func(c column) bool { return c.declaredName != "" && isSameColumnName(c.declaredName, name) }); index >= 0 {
 		return index
 	}
-	return slices.IndexFunc(columns, func(c column) bool { return isSameColumnName(c.getHeaderName(), name) })
+	return slices.IndexFunc(columns, func(c column) bool { return !c.isUnused && isSameColumnName(c.getHeaderName(), name) })
 }
 
 // getColumnName returns the name under which a layout declares a column of the header.

@@ -61,6 +61,11 @@ type Options struct {
 	Declared client.FileLayout
 	// Expected is checked by ReadPayments.
 	Expected ControlTotals
+	// FindFirm resolves a firm's name or BIC. Without it, a cell that names a firm is refused.
+	FindFirm func(text string) (*client.Firm, error)
+	// Deadline and CanWait apply to the rows whose deadline or wait is empty.
+	Deadline types.Time
+	CanWait  bool
 	// isDeclarable is set for a payment file, whose refusals name the declaration that would end them.
 	isDeclarable bool
 }
@@ -83,6 +88,8 @@ const (
 	textKind columnKind = iota
 	numberKind
 	assetKind
+	// switchKind is yes or no.
+	switchKind
 	// quantityKind marks the column whose values determine the file's decimal separator.
 	quantityKind
 )
@@ -96,6 +103,8 @@ type column struct {
 	isOptional   bool
 	// mayBeEmpty marks a required column whose cells may be empty.
 	mayBeEmpty bool
+	// isUnused marks an optional column of a related format. No header matches it.
+	isUnused bool
 }
 
 func (c column) getHeaderName() string { return cmp.Or(c.declaredName, c.name) }

@@ -19,14 +19,14 @@ type referenceReader struct {
 	hasExactLongNumber bool
 }
 
-// parseReference returns the current row's reference, and refuses a damaged one.
-func (r *referenceReader) parseReference(table *tableReader) string {
-	cell := norm.NFC.String(table.getCell(referenceColumn))
+// parseReference returns the current row's reference or trade id, and refuses a damaged one.
+func (r *referenceReader) parseReference(table *tableReader, column int) string {
+	cell := norm.NFC.String(table.getCell(column))
 	if err := lookalike.CheckDamage(cell); !errors.Is(err, lookalike.ErrRounded) {
-		table.recordCellError(referenceColumn, err)
+		table.recordCellError(column, err)
 		r.hasExactLongNumber = r.hasExactLongNumber || lookalike.IsLongNumber(cell)
 	} else if r.roundedError == nil {
-		r.roundedError = &LineError{table.current.line, fmt.Errorf("reference %q, like every long number in its column, %w", cell, err)}
+		r.roundedError = &LineError{table.current.line, fmt.Errorf("%s %q, like every long number in its column, %w", table.columns[column].name, cell, err)}
 	}
 	return ParseReference(cell)
 }

@@ -82,7 +82,9 @@ func (t *tableReader) fitsColumn(column int, cell string) bool {
 	case cell == "":
 		return t.columns[column].isOptional
 	case kind == numberKind:
-		return strings.Trim(cell, `0123456789.='"`) == ""
+		return strings.Trim(cell, `0123456789.='"`) == "" || (column == creditColumn && strings.EqualFold(cell, defaultAccountWord))
+	case kind == switchKind:
+		return switchWords[strings.ToLower(cell)] != switchUnset
 	case kind == assetKind:
 		_, isDeclared := t.assets[strings.ToUpper(cell)]
 		_, isCurrentDeclared := t.assets[strings.ToUpper(t.getCell(column))]

@@ -15,17 +15,21 @@ type Total struct {
 
 // SumRows returns the total of the rows of each label.
 func SumRows(rows []TransferRow, getLabel func(index int) string) map[string]*Total {
-	totals, amount := map[string]*Total{}, new(big.Int)
+	totals := map[string]*Total{}
 	for index := range rows {
 		label := getLabel(index)
 		if totals[label] == nil {
 			totals[label] = new(Total)
 		}
-		totals[label].RowCount++
-		sum := &totals[label].sums[rows[index].Asset.GetDecimals()]
-		sum.Add(sum, amount.SetUint64(uint64(rows[index].Amount)))
+		totals[label].addAmount(rows[index].Amount, rows[index].Asset)
 	}
 	return totals
+}
+
+func (t *Total) addAmount(amount types.Amount, asset types.Asset) {
+	t.RowCount++
+	sum := &t.sums[asset.GetDecimals()]
+	sum.Add(sum, big.NewInt(int64(amount)))
 }
 
 func (t *Total) getSum() (sum *big.Rat, maxDecimals int) {

@@ -30,6 +30,15 @@ const (
 	referenceColumn
 	groupColumn
 	offsetColumn
+	creditFirmColumn
+	deadlineColumn
+	waitColumn
+	reserveColumn
+	netColumn
+	endToEndIDColumn
+	messageHashColumn
+	tradeIDColumn
+	counterpartyColumn
 )
 
 var transferColumns = []column{
@@ -40,6 +49,16 @@ var transferColumns = []column{
 	referenceColumn: {name: "reference"},
 	groupColumn:     {name: "group", isOptional: true},
 	offsetColumn:    {name: "offset_ms", kind: numberKind, isOptional: true},
+
+	creditFirmColumn:   {name: "credit_firm", isOptional: true},
+	deadlineColumn:     {name: "deadline", isOptional: true},
+	waitColumn:         {name: "wait", kind: switchKind, isOptional: true},
+	reserveColumn:      {name: "reserve", kind: switchKind, isOptional: true},
+	netColumn:          {name: "net_group", kind: switchKind, isOptional: true},
+	endToEndIDColumn:   {name: "end_to_end_id", isOptional: true},
+	messageHashColumn:  {name: "message_hash", isOptional: true},
+	tradeIDColumn:      {name: "trade_id", isOptional: true, isUnused: true},
+	counterpartyColumn: {name: "counterparty", isOptional: true, isUnused: true},
 }
 
 // TransferRow is one data row of a payment file or a workload.
@@ -56,13 +75,17 @@ type TransferRow struct {
 
 // transferReader reads the rows of one payment file or workload.
 type transferReader struct {
-	table             *tableReader
-	options           Options
-	references        referenceReader
-	undeclaredColumns []undeclaredColumn
+	// isTradeFile selects listTradeColumns.
+	isTradeFile          bool
+	table                *tableReader
+	options              Options
+	references, tradeIDs referenceReader
+	undeclaredColumns    []undeclaredColumn
 	// group and groupSize are the label of the previous row, and the number of adjacent rows that have it.
 	group     string
 	groupSize int
+	// groupSwitches has the values of wait and net_group in the current group.
+	groupSwitches [2]switchValue
 	// maxEmptyLinesInGroup is the largest number of empty rows between two rows of one group.
 	maxEmptyLinesInGroup int
 	// lastRecord is set if the last row lacks a line end.
@@ -75,7 +98,11 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 }
 
 func (r *transferReader) scanRows(input io.Reader, handleRow func(TransferRow) error) (Layout, error) {
-	columns, err := declareColumns(r.options.Declared)
+	columns := transferColumns
+	if r.isTradeFile {
+		columns = listTradeColumns()
+	}
+	columns, err := declareColumns(columns, r.options.Declared)
 	if err != nil {
 		return Layout{}, err
 	}
@@ -91,7 +118,7 @@ func (r *transferReader) scanRows(input io.Reader, handleRow func(TransferRow) e
 		}
 		return handleRow(row)
 	})
-	return r.table.layout, errors.Join(cmp.Or(err, r.references.checkRounding()), r.table.checkUndeclaredColumns(r.undeclaredColumns))
+	return r.table.layout, errors.Join(cmp.Or(err, r.references.checkRounding(), r.tradeIDs.checkRounding()), r.table.checkUndeclaredColumns(r.undeclaredColumns))
 }
 
 func (r *transferReader) parseRow() (TransferRow, error) {
@@ -106,7 +133,10 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 		return row, err
 	}
 	row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
-	row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
+	isDefaultCredit := table.cellIndexes[creditFirmColumn] >= 0 && strings.EqualFold(table.getCell(creditColumn), defaultAccountWord)
+	if !isDefaultCredit {
+		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
+	}
 	row.Asset = table.parseAsset(assetColumn)
 	if r.options.IsAssetListPartial && !slices.Contains(r.options.Assets, row.Asset) {
 		row.Asset = table.inferDecimals(row.Asset)
@@ -114,7 +144,7 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 	if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 		table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 	}
-	row.Reference = r.references.parseReference(table)
+	row.Reference = r.references.parseReference(table, referenceColumn)
 	if text := table.getCell(offsetColumn); text != "" {
 		var err error
 		if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
@@ -125,7 +155,10 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 	if table.rowError != nil {
 		return row, table.rowError
 	}
-	return row, cmp.Or(table.checkCommentMarker(), row.Validate())
+	if err := cmp.Or(table.checkCommentMarker(), row.Validate()); err != nil {
+		return row, err
+	}
+	return row, r.parseOptions(&row, isDefaultCredit)
 }
 
 // ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a file whose truncation could change a

@@ -42,14 +42,19 @@ func (c *ControlTotals) AddTotal(text string) error {
 	return nil
 }
 
+const incompleteFileAdvice = "the file is incomplete or another one, so export or copy it again"
+
+func (c *ControlTotals) checkRowCount(rowCount int) error {
+	if c.RowCount != 0 && c.RowCount != rowCount {
+		return fmt.Errorf("the file has %d data rows, but --%s is %d; %s", rowCount, ExpectRowsFlag, c.RowCount, incompleteFileAdvice)
+	}
+	return nil
+}
+
 // checkRows refuses rows that differ from the control totals. If one asset has a total, every asset needs one.
 func (c *ControlTotals) checkRows(rows []TransferRow) error {
-	const advice = "the file is incomplete or another one, so export or copy it again"
-	if c.RowCount != 0 && c.RowCount != len(rows) {
-		return fmt.Errorf("the file has %d data rows, but --%s is %d; %s", len(rows), ExpectRowsFlag, c.RowCount, advice)
-	}
-	if len(c.amounts) == 0 {
-		return nil
+	if err := c.checkRowCount(len(rows)); err != nil || len(c.amounts) == 0 {
+		return err
 	}
 	totals := map[string]*Total{}
 	if c.amounts[allAssets] == nil || len(c.amounts) > 1 {
@@ -70,7 +75,7 @@ func (c *ControlTotals) checkRows(rows []TransferRow) error {
 		if expected := c.amounts[code]; expected == nil {
 			errs = append(errs, fmt.Errorf("the file also pays %s; if its source agrees, pass --%s %s=%s", actual, ExpectTotalFlag, code, totals[code].FormatSum()))
 		} else if decimalPlaces, _ := expected.FloatPrec(); expected.Cmp(sum) != 0 {
-			errs = append(errs, fmt.Errorf("the amounts add up to %s, but --%s is %s; %s", actual, ExpectTotalFlag, expected.FloatString(decimalPlaces), advice))
+			errs = append(errs, fmt.Errorf("the amounts add up to %s, but --%s is %s; %s", actual, ExpectTotalFlag, expected.FloatString(decimalPlaces), incompleteFileAdvice))
 		}
 	}
 	return errors.Join(errs...)
@@ -96,7 +101,7 @@ func (r *transferReader) isCellComplete(cellIndex int, last *TransferRow) bool {
 		return !slices.ContainsFunc(r.undeclaredColumns, func(c undeclaredColumn) bool { return c.cellIndex == cellIndex && table.header[cellIndex] != "" })
 	case table.columns[column].kind == textKind: // Even a closing quote may be the first of a doubled one.
 		return false
-	case table.source.lastByte == '"':
+	case table.source.lastByte == '"', table.columns[column].kind == switchKind && r.lastRecord.cells[cellIndex] != "": // A word's first letter decides it.
 		return true
 	case column == assetColumn:
 		return slices.Contains(r.options.Assets, last.Asset) && !slices.ContainsFunc(r.options.Assets, func(other types.Asset) bool {

@@ -1,0 +1,80 @@
+package tablefile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxTradeRowCount bounds a trade file, of which every trade is an action with its own signature.
+const maxTradeRowCount = 1_000_000
+
+func listTradeColumns() []column {
+	columns := slices.Clone(transferColumns)
+	for _, index := range []int{groupColumn, offsetColumn, creditFirmColumn, waitColumn, netColumn} {
+		columns[index].isUnused = true
+	}
+	for _, index := range []int{tradeIDColumn, counterpartyColumn} {
+		columns[index].isUnused, columns[index].isOptional = false, false
+	}
+	return columns
+}
+
+// tradeCollector joins the rows of a trade file to trades.
+type tradeCollector struct {
+	rows []TransferRow
+	// legCount is that of the last trade, and maxLegCount that of the largest.
+	legCount, maxLegCount int
+	// referenceLines and tradeLines have the first line of each folded reference and trade reference.
+	referenceLines, tradeLines map[string]int
+}
+
+// ReadTrades reads one firm's sides of trades. Adjacent rows with one reference are the legs of a trade: each has
+// that reference as its Group, and the same Options, in which CreditFirm is the counterparty.
+func ReadTrades(input io.Reader, options Options) ([]TransferRow, Layout, error) {
+	reader := &transferReader{options: options, isTradeFile: true}
+	trades := &tradeCollector{referenceLines: map[string]int{}, tradeLines: map[string]int{}}
+	layout, err := reader.scanRows(input, trades.addLeg)
+	if err != nil {
+		return nil, layout, err
+	}
+	rows := trades.rows
+	last := &rows[len(rows)-1]
+	err = cmp.Or(options.Expected.checkRows(rows), reader.checkLastCell(last))
+	// A delivery whose payment was cut off would be free once the counterparty affirms it.
+	if isShort := trades.legCount < max(trades.maxLegCount, 2); err == nil && isShort && reader.table.emptyLineCount == 0 && options.Expected.RowCount == 0 && len(options.Expected.amounts) == 0 {
+		err = &LineError{last.Line, fmt.Errorf("the file ends in trade %.80q, which may have lost a leg. If the source of the file has %d data rows, pass --%s %[2]d, or end the file with an empty line",
+			last.Reference, len(rows), ExpectRowsFlag)}
+	}
+	return rows, layout, err
+}
+
+func (c *tradeCollector) addLeg(row TransferRow) error {
+	if len(c.rows) == maxTradeRowCount {
+		return fmt.Errorf("the file has more than %d rows; split it", maxTradeRowCount)
+	}
+	row.Group, row.ContinuesGroup = row.Reference, len(c.rows) > 0 && c.rows[len(c.rows)-1].Reference == row.Reference
+	if !row.ContinuesGroup {
+		fields := row.Options.GetFields()
+		reference, tradeReference := lookalike.Fold(row.Reference), lookalike.Fold(types.GetTradeReference(*fields.CreditFirm, fields.TradeID))
+		if line, isUsed := c.referenceLines[reference]; isUsed {
+			return fmt.Errorf("reference %q, or a lookalike, starts a trade on line %d; make the legs of a trade adjacent, and give each trade its own reference", row.Reference, line)
+		}
+		if line, isUsed := c.tradeLines[tradeReference]; isUsed {
+			return fmt.Errorf("trade_id %q with this counterparty, or a lookalike, is on line %d under another reference; the legs of a trade share one reference", fields.TradeID, line)
+		}
+		c.referenceLines[reference], c.tradeLines[tradeReference], c.legCount = row.Line, row.Line, 0
+	} else if row.Options != c.rows[len(c.rows)-1].Options {
+		return errors.New("the legs of a trade share its reference, so they need the same trade_id, counterparty, deadline, reserve, end_to_end_id and message_hash")
+	}
+	if c.legCount++; c.legCount > types.MaxGroupTransfers {
+		return fmt.Errorf("trade %q has more than %d legs", row.Reference, types.MaxGroupTransfers)
+	}
+	c.rows, c.maxLegCount = append(c.rows, row), max(c.maxLegCount, c.legCount)
+	return nil
+}
