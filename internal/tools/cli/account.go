@@ -20,6 +20,9 @@ func newAccountCommand() *cobra.Command {
 		newAccountOpenCommand(),
 		newAccountCloseCommand(),
 		newAccountGetCommand(),
+		newAccountListCommand(),
+		newAccountLookupCommand(),
+		newAccountSetDefaultCommand(),
 		newAccountStatementCommand(),
 	)
 }
@@ -29,8 +32,16 @@ type accountReport struct {
 	Account types.AccountID `json:"account,string"`
 	Firm    string          `json:"firm"`
 	Asset   string          `json:"asset"`
-	Balance string          `json:"balance"`
-	Height  types.Height    `json:"height"`
+	// Balance is booked. Reserved and Available are its parts, and unknown for a past balance without a proof.
+	Balance   string       `json:"balance"`
+	Reserved  string       `json:"reserved,omitempty"`
+	Available string       `json:"available,omitempty"`
+	Height    types.Height `json:"height"`
+}
+
+func newAccountReport(account *client.Account) accountReport {
+	format := account.Asset.FormatAmount
+	return accountReport{account.ID, account.Firm, account.Asset.GetCode(), format(account.Balance), format(account.Reserved), format(account.GetAvailable()), account.Height}
 }
 
 func newAccountGetCommand() *cobra.Command {
@@ -77,11 +88,17 @@ func newAccountGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report := accountReport{account.ID, account.Firm, account.Asset.GetCode(), account.Asset.FormatAmount(account.Balance), account.Height}
+		report := newAccountReport(&account)
+		if height != 0 && proofPath == "" {
+			report.Reserved, report.Available = "", ""
+		}
 		if isJSON {
 			return printJSON(command, report)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Account %d of %s holds %s %s at height %d.\n", report.Account, report.Firm, report.Balance, report.Asset, report.Height)
+		if account.Reserved > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "Open instructions reserve %s of it, and %s is available.\n", report.Reserved, report.Available)
+		}
 		return nil
 	}
 	return command

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +21,7 @@ var timeLayouts = []string{time.RFC3339, time.DateOnly}
 
 func newAccountStatementCommand() *cobra.Command {
 	var bounds client.StatementRange
-	var isJSON bool
+	var isJSON, hasDetails bool
 	command := &cobra.Command{
 		Use:   "statement ID",
 		Short: "Print an account's opening balance, entries and closing balance as CSV or JSON",
@@ -39,6 +38,7 @@ has just passed, the command waits for the block that closes the period.`,
 	command.Flags().TimeVar(&bounds.StartTime, "start", time.Time{}, timeLayouts, "include the blocks from this `TIME`")
 	command.Flags().TimeVar(&bounds.EndTime, "end", time.Time{}, timeLayouts, "include the blocks before this `TIME`")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON instead of CSV")
+	addDetailsFlag(command, &hasDetails)
 	command.MarkFlagsMutuallyExclusive("first-height", "start")
 	command.MarkFlagsMutuallyExclusive("last-height", "end")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -67,7 +67,7 @@ has just passed, the command waits for the block that closes the period.`,
 		if isJSON {
 			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement, bounds)
 		}
-		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement, bounds)
+		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement, bounds, hasDetails)
 	}
 	return command
 }
@@ -96,18 +96,22 @@ func formatTimeBound(bound time.Time) string {
 }
 
 // writeStatementCSV writes the balances as rows whose direction is opening and closing.
-func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement, bounds client.StatementRange) error {
-	writer, asset := tablefile.NewWriter(output, append(slices.Clone(entryColumns), "balance")...), statement.Opening.Asset
+func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement, bounds client.StatementRange, hasDetails bool) error {
+	formatter := entryFormatter{hasDetails: hasDetails}
+	columns := formatter.listColumns()
+	writer, asset := tablefile.NewWriter(output, append(columns, "balance")...), statement.Opening.Asset
+	writer.SetNumberColumn(len(columns)) // A balance can be negative between entries that settled on their net effect.
 	writeBalance := func(name string, account *client.Account, bound time.Time) {
-		writer.WriteRow(fmt.Sprint(account.Height), "", formatTimeBound(bound), fmt.Sprint(account.ID), name, "", asset.GetCode(), "", "", "", asset.FormatAmount(account.Balance))
+		cells := make([]string, len(columns))
+		copy(cells, []string{fmt.Sprint(account.Height), "", formatTimeBound(bound), fmt.Sprint(account.ID), name, "", asset.GetCode()})
+		writer.WriteRow(append(cells, asset.FormatAmount(account.Balance))...)
 	}
-	var formatter entryFormatter
 	writeBalance("opening", &statement.Opening, bounds.StartTime)
 	for line, err := range statement.ReadLines(ctx) {
 		if err != nil {
 			return errors.Join(err, writer.Flush())
 		}
-		writer.WriteRow(append(formatter.formatCells(&line.Entry), asset.FormatAmount(line.Balance))...)
+		writer.WriteRow(append(formatter.formatCells(&line.Entry), line.FormatBalance())...)
 	}
 	writeBalance("closing", &statement.Closing, bounds.EndTime)
 	return writer.Flush()
@@ -140,7 +144,7 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 			return errors.Join(err, writer.Flush())
 		}
 		report := formatter.newReport(&line.Entry)
-		report.Balance = asset.FormatAmount(line.Balance)
+		report.Balance = line.FormatBalance()
 		text, err := json.Marshal(report)
 		if err != nil {
 			return err

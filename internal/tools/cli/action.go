@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -23,11 +25,14 @@ type actionRun struct {
 	command                               *cobra.Command
 	clientFlags                           *clientFlags
 	firm, keyPath, reference, receiptPath string
-	isDryRun, isJSON                      bool
+	isDryRun, isJSON, follows             bool
+	// description, if set, replaces the action's own, which has only the numbers of firms and minor units.
+	description string
 
-	client *client.Client
-	key    client.FirmKey
-	assets []types.Asset
+	client  *client.Client
+	key     client.FirmKey
+	assets  []types.Asset
+	layouts map[string]client.FileLayout
 	// actionWithoutProofs, if set, is the action without its ownership proofs, for a chain before protocol 3.
 	actionWithoutProofs action.Action
 	// perRowThreshold, if set, is the action that the command of 0.3.0 submits for the same arguments.
@@ -45,14 +50,22 @@ type actionReport struct {
 	Position types.Position  `json:"position,omitzero"`
 	IsRepeat bool            `json:"is_repeat,omitempty"`
 	Group    *action.GroupID `json:"group,omitempty"`
+	// Instruction is the open instruction that the action has posted.
+	Instruction *instructionReport `json:"instruction,omitempty"`
+	// isPost marks an action whose status is that of its instruction.
+	isPost bool
 }
 
-// newActionCommand returns a command that submits what build returns. An error of build is a usage error.
+// newActionCommand returns a command that submits what build returns. An error of build is a usage error, unless it is an exitError.
 func newActionCommand(use, summary string, arguments cobra.PositionalArgs, build func(*actionRun, []string) (action.Action, error)) *cobra.Command {
+	return newActionRun(use, summary, arguments, build).command
+}
+
+func newActionRun(use, summary string, arguments cobra.PositionalArgs, build func(*actionRun, []string) (action.Action, error)) *actionRun {
 	r := &actionRun{command: &cobra.Command{Use: use, Short: summary, Args: arguments}}
 	r.clientFlags = addClientFlags(r.command, 0)
 	flags := r.command.Flags()
-	flags.StringVar(&r.firm, "firm", "", "`NAME` of the acting firm (default: the only firm of the config)")
+	addFirmFlag(r.command, &r.firm)
 	addFileFlag(r.command, &r.keyPath, "key", "key", "sign with the key in this `FILE` or PKCS #11 URI instead of the firm's key in the config")
 	flags.StringVar(&r.reference, "reference", "", "the firm's reference, as `TEXT`; a rerun with the same one executes nothing twice")
 	addFileFlag(r.command, &r.receiptPath, "receipt", "json", "write the receipt to this `FILE`")
@@ -71,12 +84,18 @@ func newActionCommand(use, summary string, arguments cobra.PositionalArgs, build
 		if err == nil {
 			_, err = action.Encode(value)
 		}
-		if err != nil {
+		if _, hasCode := errors.AsType[*exitError](err); hasCode {
+			return err
+		} else if err != nil {
 			return newUsageError(err)
 		}
 		return r.executeAction(value)
 	}
-	return r.command
+	return r
+}
+
+func addFirmFlag(command *cobra.Command, firm *string) {
+	command.Flags().StringVar(firm, "firm", "", "`NAME` of the firm (default: the only firm of the config)")
 }
 
 // requireReference makes --reference mandatory, for an action that would move money again if repeated.
@@ -118,6 +137,7 @@ func (r *actionRun) openClient() error {
 		return err
 	}
 	config.Keys = []client.FirmKey{r.key}
+	r.layouts = config.Layouts
 	r.client, err = client.New(config, client.Options{Timeout: r.clientFlags.timeout})
 	return err
 }
@@ -135,7 +155,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 		return newNotSubmittedError(err)
 	}
 	ctx := r.command.Context()
-	report := actionReport{Action: value.String(), Reference: r.reference, IsDryRun: r.isDryRun}
+	report := actionReport{Action: cmp.Or(r.description, value.String()), Reference: r.reference, IsDryRun: r.isDryRun}
 	if post, isPost := value.(*action.PostGroup); isPost {
 		signer, _ := r.client.GetSigner(r.key.Firm) // The client has this key.
 		report.Group = new(post.GetID(signer.Firm, r.reference))
@@ -168,9 +188,17 @@ func (r *actionRun) executeAction(value action.Action) error {
 			return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
 		}
 	}
+	var endErr error
+	if report.isPost = r.command.Flag(followFlag) != nil; report.isPost {
+		report.Instruction, endErr = r.updatePostResult(&result)
+	}
 	report.Status, report.Position, report.IsRepeat = result.Status, types.Position{Height: result.Height, Index: result.Index}, result.IsRepeat
 	report.Reason = r.explainResult(value, &result)
-	return errors.Join(r.printReport(report), r.writeReceipt(&result))
+	reportErr := r.printReport(report)
+	if err := errors.Join(endErr, r.writeReceipt(&result)); err != nil {
+		return err // It is not joined with reportErr, whose exit status may be exitOpen and which has no message.
+	}
+	return reportErr
 }
 
 // isAcceptedStatus reports whether an action with the status of this name took effect.
@@ -253,14 +281,22 @@ func (r *actionRun) printReport(report actionReport) (err error) {
 		if report.Group != nil && isAcceptedStatus(report.Status) {
 			fmt.Fprintf(output, "Group:     %s\n", report.Group)
 		}
-		if note := groupNotes[report.Status]; note != "" {
+		if note := groupNotes[report.Status]; note != "" && r.command.Parent().Name() == "group" {
 			fmt.Fprintf(output, "Note:      %s\n", note)
 		}
+		if report.Instruction != nil {
+			fmt.Fprintf(output, "ID:        %s\nOpen:      %s\n", report.Instruction.ID, report.Instruction.Detail)
+		}
 	}
-	if err == nil && !isAcceptedStatus(report.Status) {
+	switch {
+	case err != nil:
+		return err
+	case report.isPost && report.Status == client.StatusPending:
+		return &exitError{code: exitOpen}
+	case !isAcceptedStatus(report.Status), report.isPost && report.Status != client.StatusSettled:
 		return &exitError{code: exitFailure}
 	}
-	return err
+	return nil
 }
 
 // findAsset returns the chain's asset with code, in any letter case.
@@ -270,6 +306,15 @@ func (r *actionRun) findAsset(code string) (types.Asset, error) {
 		return types.Asset{}, fmt.Errorf("asset %q is not registered on this chain", code)
 	}
 	return r.assets[index], nil
+}
+
+// findFirm resolves the name or the BIC that the flag with flagName has.
+func (r *actionRun) findFirm(flagName, text string) (*client.Firm, error) {
+	firm, err := payment.NewFirms(r.command.Context(), r.client, false).FindFirm(text)
+	if err != nil {
+		return nil, fmt.Errorf("--%s %.80q: %w", flagName, text, err)
+	}
+	return firm, nil
 }
 
 // parseMovement parses an amount in major units, an asset code and an account.

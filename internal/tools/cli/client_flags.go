@@ -2,6 +2,7 @@ package cli
 
 import (
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,40 @@ func (f *clientFlags) openClient() (*client.Client, client.Config, error) {
 	if err != nil {
 		return nil, clientConfig, err
 	}
+	return f.newClient(clientConfig)
+}
+
+// openFirmClient is openClient with only the key of firm or, if that is empty, the config's only firm key.
+func (f *clientFlags) openFirmClient(firm string) (*client.Client, client.Config, error) {
+	clientConfig, err := f.loadConfig()
+	if err != nil {
+		return nil, clientConfig, err
+	}
+	key, err := selectFirmKey(clientConfig.Keys, firm)
+	if err != nil {
+		return nil, clientConfig, newUsageError(err)
+	}
+	clientConfig.Keys = []client.FirmKey{key}
+	return f.newClient(clientConfig)
+}
+
+// openReader returns a client that reads as firm if the config has its key, and otherwise with the config's keys, such as
+// an auditor's. An empty firm stands for the only one with a key. It also returns the firm's name.
+func (f *clientFlags) openReader(firm string) (*client.Client, string, error) {
+	clientConfig, err := f.loadConfig()
+	if err != nil {
+		return nil, "", err
+	}
+	if key, err := selectFirmKey(slices.Clone(clientConfig.Keys), firm); err == nil {
+		firm, clientConfig.Keys = key.Firm, []client.FirmKey{key}
+	} else if firm == "" {
+		return nil, "", newUsageError(err)
+	}
+	c, _, err := f.newClient(clientConfig)
+	return c, firm, err
+}
+
+func (f *clientFlags) newClient(clientConfig client.Config) (*client.Client, client.Config, error) {
 	c, err := client.New(clientConfig, client.Options{Timeout: f.timeout, MaxPending: f.maxPending})
 	return c, clientConfig, newUsageError(err)
 }

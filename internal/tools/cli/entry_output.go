@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -21,22 +25,42 @@ type entryReport struct {
 	Direction string          `json:"direction"`
 	Amount    string          `json:"amount"`
 	Asset     string          `json:"asset"`
-	// Counterparty is empty for a mint, a burn and a bond.
+	// Counterparty is empty for a mint, a burn, a bond and a position of a cycle.
 	Counterparty string `json:"counterparty_account"`
 	Firm         string `json:"firm"`
 	Reference    string `json:"reference"`
+	// Status is set unless it is settled, and the entry then has changed no balance.
+	Status      string `json:"status,omitempty"`
+	EndToEndID  string `json:"end_to_end_id,omitempty"`
+	TradeID     string `json:"trade_id,omitempty"`
+	MessageHash string `json:"message_hash,omitempty"`
 	// Balance is set in a statement.
 	Balance string `json:"balance,omitempty"`
 }
 
-// entryColumns names the cells of formatCells.
+// detailColumns follow entryColumns only on request, because a feed appends to files that have a header already.
+var detailColumns = []string{"status", "end_to_end_id", "trade_id", "message_hash"}
+
 var entryColumns = []string{"height", "index", "time", "account", "direction", "amount", "asset", "counterparty_account", "firm", "reference"}
 
 // entryFormatter formats the time that the entries of a block share only once. Its zero value is ready.
 type entryFormatter struct {
-	blockTime time.Time
-	timeText  string
-	cells     []string
+	hasDetails bool
+	blockTime  time.Time
+	timeText   string
+	cells      []string
+}
+
+func addDetailsFlag(command *cobra.Command, hasDetails *bool) {
+	command.Flags().BoolVar(hasDetails, "details", false, "add the CSV columns "+strings.Join(detailColumns, ", "))
+}
+
+// listColumns names the cells of formatCells.
+func (f *entryFormatter) listColumns() []string {
+	if f.hasDetails {
+		return slices.Concat(entryColumns, detailColumns)
+	}
+	return slices.Clone(entryColumns)
 }
 
 func (f *entryFormatter) newReport(entry *client.Entry) entryReport {
@@ -46,6 +70,13 @@ func (f *entryFormatter) newReport(entry *client.Entry) entryReport {
 	report := entryReport{
 		Height: entry.Position.Height, Index: entry.Position.Index, Time: f.timeText, Account: entry.Account,
 		Direction: "credit", Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(), Firm: entry.Firm, Reference: entry.Reference,
+		EndToEndID: entry.EndToEndID, TradeID: entry.TradeID,
+	}
+	if entry.Status != client.StatusSettled {
+		report.Status = entry.Status
+	}
+	if !entry.MessageHash.IsZero() {
+		report.MessageHash = entry.MessageHash.String()
 	}
 	if entry.IsDebit {
 		report.Direction = "debit"
@@ -63,5 +94,8 @@ func (f *entryFormatter) formatCells(entry *client.Entry) []string {
 	r := f.newReport(entry)
 	f.cells = append(f.cells[:0],
 		formatUint(r.Height), formatUint(r.Index), r.Time, formatUint(r.Account), r.Direction, r.Amount, r.Asset, r.Counterparty, r.Firm, r.Reference)
+	if f.hasDetails {
+		f.cells = append(f.cells, entry.Status, r.EndToEndID, r.TradeID, r.MessageHash)
+	}
 	return f.cells
 }

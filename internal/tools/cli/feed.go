@@ -33,12 +33,13 @@ const (
 
 // feedReader is one run of feed.
 type feedReader struct {
-	clientFlags     *clientFlags
-	firm            string
-	cursor          positionFlag
-	cursorPath      string
-	follow, isJSON  bool
-	consumerCommand string
+	clientFlags                  *clientFlags
+	firm                         string
+	cursor                       positionFlag
+	cursorPath                   string
+	follow, isJSON               bool
+	hasDetails, includesUnbooked bool
+	consumerCommand              string
 	// cursorPrefix is what precedes the position in the cursor file.
 	cursorPrefix string
 }
@@ -66,6 +67,8 @@ A pipe acknowledges nothing, so it is refused. A run fails while another uses th
 	command.Flags().StringVar(&f.consumerCommand, "exec", "", "pass each page to this shell `COMMAND`, whose exit status 0 advances the cursor")
 	command.Flags().BoolVar(&f.follow, "follow", false, "keep printing new entries, also through outages, until interrupted")
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print one JSON object a line instead of CSV")
+	command.Flags().BoolVar(&f.includesUnbooked, "unbooked", false, "add the entries that move no money: waiting rows, and instructions that ended unsettled; implies --details")
+	addDetailsFlag(command, &f.hasDetails)
 	requireFlags(command, "firm")
 	return command
 }
@@ -150,7 +153,7 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 // startRead reads the page at cursor in the background, so that it arrives while the previous one is delivered.
 func (f *feedReader) startRead(ctx context.Context, c *client.Client, cursor types.Position) (waitForPage func() (*client.FeedPage, error)) {
 	waitForPage = sync.OnceValues(func() (*client.FeedPage, error) {
-		return c.ReadFeed(ctx, client.FeedRequest{Firm: f.firm, Cursor: cursor, Follow: f.follow})
+		return c.ReadFeed(ctx, client.FeedRequest{Firm: f.firm, Cursor: cursor, Follow: f.follow, IncludesUnbooked: f.includesUnbooked})
 	})
 	go waitForPage() //nolint:errcheck // The caller gets the same results.
 	return waitForPage
@@ -191,7 +194,7 @@ func mayBeOutage(err error, hasRead bool) bool {
 
 // newEntryWriter returns a function that writes and flushes entries.
 func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) error {
-	var formatter entryFormatter
+	formatter := entryFormatter{hasDetails: f.hasDetails || f.includesUnbooked}
 	if f.isJSON {
 		writer := bufio.NewWriterSize(output, 256<<10)
 		encoder := json.NewEncoder(writer)
@@ -204,7 +207,7 @@ func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) e
 			return writer.Flush()
 		}
 	}
-	writer := tablefile.NewWriter(output, entryColumns...)
+	writer := tablefile.NewWriter(output, formatter.listColumns()...)
 	return func(entries []client.FeedEntry) error {
 		for index := range entries {
 			writer.WriteRow(formatter.formatCells(&entries[index].Entry)...)

@@ -18,7 +18,7 @@ func newFirmCommand() *cobra.Command {
 		})
 	setKeys.Long = "ROLES is a list such as submit,read, or none to revoke the key. The roles are " + action.FormatRoles(types.KnownRoles) + "."
 	var isPerRow bool
-	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require a pending group and two keys for debits beyond an amount a day", cobra.ExactArgs(2),
+	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require the approval of two keys for debits beyond an amount a day", cobra.ExactArgs(2),
 		func(r *actionRun, arguments []string) (action.Action, error) {
 			asset, err := r.findAsset(arguments[1])
 			threshold := &action.SetApprovalThreshold{Asset: asset, Amount: types.MaxAmount}
@@ -32,7 +32,7 @@ func newFirmCommand() *cobra.Command {
 			return (*action.SetDailyThreshold)(threshold), err
 		})
 	setThreshold.Flags().BoolVar(&isPerRow, "per-row", false, "bound each row and no sum, so that one key can pay any total; required before protocol 3")
-	return newCommandGroup("firm", "Manage a firm's keys and approval thresholds", setKeys, setThreshold)
+	return newCommandGroup("firm", "List the firms, and manage a firm's keys and approval thresholds", newFirmListCommand(), setKeys, setThreshold)
 }
 
 // selectThreshold returns value, unless an earlier run has used the reference for r.perRowThreshold.
@@ -102,6 +102,14 @@ func newAccountCloseCommand() *cobra.Command {
 		func(_ *actionRun, arguments []string) (action.Action, error) {
 			id, err := parseAccountID(arguments[0])
 			return &action.CloseAccount{Account: id}, err
+		})
+}
+
+func newAccountSetDefaultCommand() *cobra.Command {
+	return newActionCommand("set-default ID", "Make an account the one that receives payments in its asset that name only the firm", cobra.ExactArgs(1),
+		func(_ *actionRun, arguments []string) (action.Action, error) {
+			id, err := parseAccountID(arguments[0])
+			return &action.SetDefaultAccount{Account: id}, err
 		})
 }
 

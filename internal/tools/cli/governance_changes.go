@@ -42,6 +42,13 @@ var changeFlags = []changeFlag{
 	{"remove-firm", "FIRM", "remove a firm and its validators", func(a changeArgument) (action.Change, error) {
 		return &action.RemoveFirm{Firm: a.name}, nil
 	}},
+	{"set-bic", "FIRM=BIC", "give a firm a BIC; none removes it", func(a changeArgument) (action.Change, error) {
+		if strings.EqualFold(a.value, "none") {
+			return &action.SetBIC{Firm: a.name}, nil
+		}
+		bic, err := types.ParseBIC(a.value)
+		return &action.SetBIC{Firm: a.name, BIC: bic}, err
+	}},
 	{"add-validator", "FILE", "add the validator of a file from validator sign", parseAddValidator},
 	{"set-power", "VALIDATOR=POWER", "change a validator's power; 0 removes it", func(a changeArgument) (action.Change, error) {
 		power, err := a.parseInteger()

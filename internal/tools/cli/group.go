@@ -20,43 +20,52 @@ var groupNotes = map[string]string{
 	types.StatusApplied.String():   "this receipt does not show whether the group has ended; see group list --all",
 }
 
-func newGroupCommand() *cobra.Command {
-	newGroupActionCommand := func(name, summary string, build func(action.GroupID) action.Action) *cobra.Command {
-		return newActionCommand(name+" GROUP_ID", summary, cobra.ExactArgs(1), func(_ *actionRun, arguments []string) (action.Action, error) {
-			var id action.GroupID
-			if err := id.UnmarshalText([]byte(strings.ToLower(arguments[0]))); err != nil {
-				return nil, fmt.Errorf("group id: %w", err)
-			}
-			return build(id), nil
-		})
+func parseGroupID(text string) (id action.GroupID, err error) {
+	if err := id.UnmarshalText([]byte(strings.ToLower(text))); err != nil {
+		return id, fmt.Errorf("id %.80q: %w", text, err)
 	}
+	return id, nil
+}
+
+func newGroupActionCommand(use, summary string, build func(action.GroupID) action.Action) *cobra.Command {
+	return newActionCommand(use, summary, cobra.ExactArgs(1), func(_ *actionRun, arguments []string) (action.Action, error) {
+		id, err := parseGroupID(arguments[0])
+		return build(id), err
+	})
+}
+
+func newApproval(id action.GroupID) action.Action { return &action.ApproveGroup{Group: id} }
+
+func newGroupCommand() *cobra.Command {
 	return newCommandGroup("group", "Settle transfers of several firms atomically, once each has approved",
 		newGroupPostCommand(), newGroupListCommand(),
-		newGroupActionCommand("approve", "Approve a pending group; the last approval settles it",
-			func(id action.GroupID) action.Action { return &action.ApproveGroup{Group: id} }),
-		newGroupActionCommand("withdraw", "End a pending group without settlement",
+		newGroupActionCommand("approve GROUP_ID", "Approve a pending group; the last approval settles it", newApproval),
+		newGroupActionCommand("withdraw GROUP_ID", "End a pending group without settlement",
 			func(id action.GroupID) action.Action { return &action.WithdrawGroup{Group: id} }),
 	)
 }
 
 func newGroupPostCommand() *cobra.Command {
-	var deadline string
+	var deadline deadlineFlag
 	command := newActionCommand("post DEBIT:CREDIT:AMOUNT:ASSET... --deadline TIME --reference TEXT", "Post a group, and approve it for the firm",
 		cobra.RangeArgs(1, types.MaxGroupTransfers), func(r *actionRun, arguments []string) (action.Action, error) {
-			post := &action.PostGroup{Rows: make([]action.GroupRow, len(arguments))}
-			var err error
-			for index, text := range arguments {
-				if post.Rows[index], err = r.parseGroupRow(text); err != nil {
-					return nil, fmt.Errorf("row %d: %w", index+1, err)
-				}
-			}
-			post.Deadline, err = parseDeadline(deadline)
-			return post, err
+			rows, err := r.parseGroupRows(arguments)
+			return &action.PostGroup{Rows: rows, Deadline: deadline.Time}, err
 		})
 	command.Example = "  zuvaro group post 101:201:9950.00:USD 202:102:100:GILT30 --deadline 2030-01-31T16:00:00Z --reference trade-17 --config client.toml"
-	command.Flags().StringVar(&deadline, "deadline", "", "RFC 3339 `TIME`, or a duration such as 2h; only a time makes a rerun identical")
+	command.Flags().Var(&deadline, "deadline", deadlineHelp)
 	requireFlags(command, "deadline")
 	return requireReference(command)
+}
+
+func (r *actionRun) parseGroupRows(texts []string) (rows []action.GroupRow, err error) {
+	rows = make([]action.GroupRow, len(texts))
+	for index, text := range texts {
+		if rows[index], err = r.parseGroupRow(text); err != nil {
+			return nil, fmt.Errorf("row %d: %w", index+1, err)
+		}
+	}
+	return rows, nil
 }
 
 func (r *actionRun) parseGroupRow(text string) (action.GroupRow, error) {

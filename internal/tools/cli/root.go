@@ -22,6 +22,8 @@ const (
 	exitFailure = 1
 	// exitUsage means that the arguments or an input file were refused, and nothing was done.
 	exitUsage = 2
+	// exitOpen means that nothing failed, but an instruction has not settled yet.
+	exitOpen = 3
 )
 
 func newRootCommand() *cobra.Command {
@@ -37,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newEvidenceCommand(),
 		newAssetCommand(), newBondCommand(), newFirmCommand(), newFoundingCommand(),
 		newGovernanceCommand(), newGroupCommand(), newKeyCommand(), newValidatorCommand(),
+		newCycleCommand(), newInstructionCommand(), newMandateCommand(), newTradeCommand(),
 		newNodeCommand(),
 		newReceiptCommand(),
 		newStatusCommand(),
@@ -73,7 +76,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		fmt.Fprintf(stderr, "Error: %v\nRun '%s --help' for usage.\n", err, command.CommandPath())
 		return exitUsage
 	}
-	if exit.cause != nil {
+	if exit.code == exitOpen && exit.cause != nil {
+		fmt.Fprintf(stderr, "Not settled: %v\n", err)
+	} else if exit.cause != nil {
 		fmt.Fprintf(stderr, "Error: %v\n", err)
 	}
 	if errors.Is(err, client.ErrTimeout) {

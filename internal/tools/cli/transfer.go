@@ -39,35 +39,32 @@ func newTransferCommand() *cobra.Command {
 	)
 }
 
-// transferSubmission is one run of transfer submit.
+// transferSubmission is one run of transfer submit or trade post.
 type transferSubmission struct {
-	command           *cobra.Command
-	clientFlags       *clientFlags
-	resultsPath       string
-	receiptsDirectory string
-	receiptSetPath    string
-	agentsPath        string
-	layoutFlags       *layoutFlags
-	isDryRun          bool
+	command                     *cobra.Command
+	clientFlags                 *clientFlags
+	resultsPath                 string
+	receiptsDirectory           string
+	receiptSetPath              string
+	agentsPath                  string
+	layoutFlags                 *layoutFlags
+	deadline                    deadlineFlag
+	isDryRun, isQueued, follows bool
+	// isTradeFile is set for trade post, which acts for firm.
+	isTradeFile bool
+	firm        string
 }
 
-func newTransferSubmitCommand() *cobra.Command {
+const fileExitStatusHelp = `Exit status 0: every row settled, now or earlier.
+Exit status 1: some rows did not settle, or their outcome is unknown.
+Exit status 2: the file or the arguments were refused, and nothing was sent.
+Exit status 3: no row failed, but some are open: they have not settled, and still may.`
+
+// newFileSubmission defines what transfer submit and trade post share.
+func newFileSubmission(use, summary, help string) *transferSubmission {
 	s := new(transferSubmission)
 	s.command = &cobra.Command{
-		Use:   "submit FILE",
-		Short: "Validate a payment file, then settle it; a rerun pays nothing twice",
-		Long: `Validates a whole payment file, then settles it. The file has the columns debit_account,
-credit_account, amount, asset and reference, and optionally group. A row whose reference was
-executed before returns that first outcome, so after any interruption, run the same file again.
-
-Nothing is guessed: declare an export's other columns, comments and placeholders by flags, or once
-in a table [layouts.NAME] of the client config. A refusal prints the flag and the line to add.
-
-With --agents, FILE is one ISO 20022 message: a pacs.008, pacs.009 or pacs.004.
-
-Exit status 0: every row settled, now or earlier.
-Exit status 1: some rows did not settle, or their outcome is unknown.
-Exit status 2: the file or the arguments were refused, and nothing was sent.`,
+		Use: use, Short: summary, Long: help + "\n\n" + fileExitStatusHelp,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions([]string{"csv", "tsv", "txt", "xml"}, cobra.ShellCompDirectiveFilterFileExt),
 		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
@@ -77,10 +74,32 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 	addFileFlag(s.command, &s.resultsPath, "out", "csv", "write each row's result to this `CSV`")
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
 	addFileFlag(s.command, &s.receiptSetPath, "receipt-set", receiptSetExtension, "write all receipts as one compact set to this `FILE`")
-	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
-	addFileFlag(s.command, &s.agentsPath, agentsFlag, "toml", "read an ISO 20022 message, with the account of each agent and currency in this `FILE`")
+	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read, its totals and its payees, and send nothing")
+	s.command.Flags().Var(&s.deadline, "deadline", "the deadline of each row that has none: "+deadlineHelp)
+	s.command.Flags().BoolVar(&s.follows, followFlag, false, "keep running until every open row has settled or ended otherwise")
 	s.layoutFlags = addLayoutFlags(s.command)
-	for _, name := range []string{"layout", tablefile.ExpectRowsFlag, tablefile.ExpectTotalFlag} {
+	s.layoutFlags.addTransferFlags()
+	return s
+}
+
+func newTransferSubmitCommand() *cobra.Command {
+	s := newFileSubmission("submit FILE", "Validate a payment file, then settle it; a rerun pays nothing twice",
+		`Validates a whole payment file, then settles it. The file has the columns debit_account,
+credit_account, amount, asset and reference, and optionally group, credit_firm, deadline, wait, reserve,
+net_group, end_to_end_id and message_hash. A row whose reference was executed before returns
+that outcome, so after any interruption, run the same file again.
+
+A row fails for good if its account lacks the funds at that moment, unless it can wait: see --queue.
+
+Nothing is guessed: declare an export's other columns, comments and placeholders by flags, or once
+in a table [layouts.NAME] of the client config. A refusal prints the flag and the line to add.
+
+With --agents, FILE is one ISO 20022 message: a pacs.008, pacs.009 or pacs.004.`)
+	flags := s.command.Flags()
+	flags.BoolVar(&s.isQueued, "queue", false, "let each row whose wait is empty wait for funds, or for a second approval, until its deadline")
+	flags.StringArrayVar(&s.layoutFlags.additions.EmptyGroups, tablefile.EmptyGroupFlag, nil, "the group `LABEL` stands for no group; repeatable")
+	addFileFlag(s.command, &s.agentsPath, agentsFlag, "toml", "read an ISO 20022 message, with the account of each agent and currency in this `FILE`")
+	for _, name := range []string{"layout", tablefile.ExpectRowsFlag, tablefile.ExpectTotalFlag, "deadline", "queue"} {
 		s.command.MarkFlagsMutuallyExclusive(agentsFlag, name)
 	}
 	return s.command
@@ -90,7 +109,11 @@ func (s *transferSubmission) submitFile(path string) error {
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(submitGCPercent))
 	}
-	c, clientConfig, err := s.clientFlags.openClient()
+	openClient := s.clientFlags.openClient
+	if s.isTradeFile {
+		openClient = func() (*client.Client, client.Config, error) { return s.clientFlags.openFirmClient(s.firm) }
+	}
+	c, clientConfig, err := openClient()
 	if err != nil {
 		return err
 	}
@@ -105,6 +128,9 @@ func (s *transferSubmission) submitFile(path string) error {
 }
 
 func (s *transferSubmission) readFile(path string, options tablefile.Options, keys []client.FirmKey) (*payment.File, error) {
+	if s.isTradeFile {
+		return payment.ReadTradeFile(path, options, keys[0])
+	}
 	if s.agentsPath == "" {
 		if strings.EqualFold(filepath.Ext(path), ".xml") {
 			return nil, fmt.Errorf("%s: an ISO 20022 message needs --%s FILE, with the account of each agent", path, agentsFlag)
@@ -139,11 +165,13 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 		assets = devnet.ListAssets(clientConfig.Genesis)
 	}
 	options.Assets, options.IsAssetListPartial = assets, networkErr != nil
+	firms := payment.NewFirms(s.command.Context(), c, networkErr != nil)
+	options.FindFirm, options.Deadline, options.CanWait = firms.FindFirm, s.deadline.Time, s.isQueued
 	file, err := s.readFile(path, options, clientConfig.Keys)
 	if err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", s.layoutFlags.addLayoutAdvice(err)))
 	}
-	if networkErr == nil {
+	if networkErr == nil && !s.isTradeFile {
 		networkErr = file.FindOwners(s.command.Context(), c)
 	}
 	if refusal, isRefusal := errors.AsType[*client.NodeError](networkErr); isRefusal &&
@@ -159,6 +187,11 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	warnings := file.ListWarnings()
 	if networkErr != nil {
 		warnings = append(warnings, fmt.Sprintf("no node answered, so the debit accounts were not checked: %v", networkErr))
+	} else if s.isDryRun {
+		accountWarnings, err := file.CheckAccounts(s.command.Context(), c, firms)
+		if warnings = append(warnings, accountWarnings...); err != nil {
+			warnings = append(warnings, fmt.Sprintf("the credit accounts were not checked: %v", err))
+		}
 	}
 	for _, warning := range warnings {
 		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %s\n", warning)
@@ -180,7 +213,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSet: receiptSet}, len(file.Rows)
+	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSet: receiptSet, FollowsEnds: s.follows}, len(file.Rows)
 	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
 	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
@@ -193,8 +226,16 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if unknownCount := settlement.CountStatus(client.StatusUnknown); unknownCount > 0 {
 		return fmt.Errorf("the outcome of %d rows is unknown, and they may still settle; run the same file again, which pays nothing twice", unknownCount)
 	}
-	if unsettledCount := rowCount - settlement.CountStatus(client.StatusSettled); unsettledCount > 0 {
-		return fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid", unsettledCount, rowCount)
+	openCount := settlement.CountOpen()
+	if openCount > 0 {
+		err = fmt.Errorf("%d of %d rows are open, and may still settle, so give them no new reference; run the same file again for their state, or with --%s for their ends",
+			openCount, rowCount, followFlag)
+	}
+	if failedCount := rowCount - openCount - settlement.CountStatus(client.StatusSettled); failedCount > 0 {
+		return errors.Join(fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid", failedCount, rowCount), err)
+	}
+	if err != nil {
+		return &exitError{exitOpen, err}
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 		return err
 	}
 	if result.GetOutcome().Status.IsInterim() {
-		return l.printPostedGroup(command, c)
+		return l.printOpenState(command, c)
 	}
 	return printFurtherRows(command, c, &result)
 }
@@ -110,6 +110,17 @@ func printReceipt(command *cobra.Command, c *client.Client, result *client.Resul
 		return err
 	}
 	return printVerdict(command, verify.CheckProofs(anchor, receipt), isJSON)
+}
+
+// printOpenState prints what the instruction waits for.
+func (l *transferLookup) printOpenState(command *cobra.Command, c *client.Client) error {
+	instructions, err := listInstructions(command.Context(), c, client.InstructionQuery{Submitter: l.firm, Reference: l.reference})
+	// A node of an earlier release lists only groups.
+	if err != nil || len(instructions) == 0 || instructions[0].Kind == client.KindPostedGroup {
+		return l.printPostedGroup(command, c)
+	}
+	printInstruction(command.OutOrStdout(), &instructions[0])
+	return nil
 }
 
 // printPostedGroup prints the present state of the group. Before protocol 3, an expiry has no outcome.

@@ -31,13 +31,17 @@ func addLayoutFlags(command *cobra.Command) *layoutFlags {
 	flags.StringArrayVar(&f.additions.IgnoredColumns, tablefile.IgnoreColumnFlag, nil, "pay every row whatever the column `NAME` has; repeatable")
 	flags.StringArrayVar(&f.additions.CommentPrefixes, tablefile.CommentPrefixFlag, nil, "skip the lines that start with `TEXT`; repeatable")
 	flags.StringArrayVar(&f.additions.LiteralMarkers, tablefile.LiteralMarkerFlag, nil, "`TEXT` at the start of a row, or as a group label, is data; repeatable")
-	flags.StringArrayVar(&f.additions.EmptyGroups, tablefile.EmptyGroupFlag, nil, "the group `LABEL` stands for no group; repeatable")
-	flags.BoolVar(&f.additions.HasNoFinalLineEnd, tablefile.NoFinalLineEndFlag, false, "the export's last row has no line end, so a truncated last cell is not detected")
 	flags.BoolVar(&f.additions.HasFixedCellCount, tablefile.FixedCellCountFlag, false, "every row has exactly the header's cells, so 4,75 in such a row is two cells")
 	registerDecimalSeparatorFlag(flags, &f.additions.DecimalSeparator)
 	flags.IntVar(&f.expectedRowCount, tablefile.ExpectRowsFlag, 0, "refuse the file unless it has `COUNT` data rows")
-	flags.StringArrayVar(&f.expectedTotals, tablefile.ExpectTotalFlag, nil, "refuse the file unless it adds up to `[ASSET=]AMOUNT`; once for each asset, or once for all together")
 	return f
+}
+
+// addTransferFlags adds the flags that only a file of transfers has.
+func (f *layoutFlags) addTransferFlags() {
+	flags := f.command.Flags()
+	flags.BoolVar(&f.additions.HasNoFinalLineEnd, tablefile.NoFinalLineEndFlag, false, "the export's last row has no line end, so a truncated last cell is not detected")
+	flags.StringArrayVar(&f.expectedTotals, tablefile.ExpectTotalFlag, nil, "refuse the file unless it adds up to `[ASSET=]AMOUNT`; once for each asset, or once for all together")
 }
 
 // buildOptions adds the flags to the selected one of layouts.

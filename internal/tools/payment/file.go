@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -21,7 +22,11 @@ type File struct {
 	Layout tablefile.Layout
 
 	// messageDefinition is the type of an ISO 20022 message, and empty for a table.
-	messageDefinition  string
+	messageDefinition string
+	// isTradeFile says that each group is the side of a trade, which the only one of firms posts.
+	isTradeFile bool
+	// accounts has those accounts of CheckAccounts that exist; it is nil before.
+	accounts           map[types.AccountID]client.AccountDetails
 	declaredAssets     []types.Asset
 	isAssetListPartial bool
 	// owners holds the debit accounts that exist; it is nil before FindOwners.
@@ -86,6 +91,9 @@ func (f *File) getSigner(debit types.AccountID) string {
 // CheckSigners refuses a row whose signer is not known or has no key, and a reference that one firm would sign twice.
 // Before FindOwners, only the rows of one debit account are known to have one signer among several firms.
 func (f *File) CheckSigners(ctx context.Context, c *client.Client) error {
+	if f.isTradeFile {
+		return nil // Its reader has checked the references of its only signer.
+	}
 	getSigner := f.getSigner
 	if f.owners == nil && len(f.firms) > 1 {
 		getSigner = func(debit types.AccountID) string { return fmt.Sprintf("account %d", debit) }
@@ -149,6 +157,13 @@ func (f *File) ListWarnings() []string {
 	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return f.owners[row.Debit] == "" }); f.owners != nil && index >= 0 {
 		warnings = append(warnings, fmt.Sprintf("line %d: debit_account %d does not exist or is another firm's, so its rows cannot settle",
 			f.Rows[index].Line, f.Rows[index].Debit))
+	}
+	now := types.NewTime(time.Now())
+	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool {
+		deadline := row.Options.GetFields().Deadline
+		return deadline != 0 && deadline <= now
+	}); index >= 0 {
+		warnings = append(warnings, fmt.Sprintf("line %d: the deadline has passed, so unless the row was executed earlier, it expires and uses up its reference", f.Rows[index].Line))
 	}
 	return warnings
 }

@@ -64,7 +64,10 @@ func (w *receiptWriter) enqueueResult(result client.Result) {
 	if w == nil {
 		return
 	}
-	if w.queue <- result; !result.IsRepeat {
+	if result.HasReceipt() {
+		w.queue <- result
+	}
+	if !result.IsRepeat || !result.HasReceipt() {
 		<-w.slots
 	}
 }
@@ -84,7 +87,7 @@ func (w *receiptWriter) waitForFiles() error {
 // drainQueue keeps releasing slots after an error, so that a full disk does not stop the settlement.
 func (w *receiptWriter) drainQueue() (err error) {
 	for result := range w.queue {
-		if err == nil && result.HasReceipt() {
+		if err == nil {
 			err = w.writeReceipt(&result)
 		}
 		if result.IsRepeat {

@@ -8,9 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // maxListedRows bounds the rows that a report lists one by one.
@@ -36,13 +38,17 @@ func (f *File) WritePreview(output io.Writer) error {
 	if f.messageDefinition != "" {
 		layout = "as " + f.messageDefinition
 	}
-	fmt.Fprintf(output, "Read %s.\nRows: %d. Atomic groups: %d.\n\n", layout, len(f.Rows), groupCount)
+	groupName := "Atomic groups"
+	if f.isTradeFile {
+		groupName = "Trades"
+	}
+	fmt.Fprintf(output, "Read %s.\nRows: %d. %s: %d.\n\n", layout, len(f.Rows), groupName, groupCount)
 
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ROW\tDEBIT\tCREDIT\tAMOUNT\tASSET\tREFERENCE\tGROUP")
+	fmt.Fprintln(table, "ROW\tDEBIT\tCREDIT\tAMOUNT\tASSET\tREFERENCE\tGROUP\tPAYEE\tOPTIONS")
 	for index, row := range f.Rows[:min(len(f.Rows), maxListedRows)] {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", index+1, row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),
-			row.Asset.GetCode(), row.Reference, strings.Trim(strconv.Quote(row.Group), `"`))
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", index+1, row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),
+			row.Asset.GetCode(), row.Reference, strings.Trim(strconv.Quote(row.Group), `"`), f.accounts[row.Credit].Firm, f.describeOptions(row.Options))
 	}
 	if len(f.Rows) > maxListedRows {
 		fmt.Fprintf(table, "(%d more rows)\n", len(f.Rows)-maxListedRows)
@@ -50,6 +56,25 @@ func (f *File) WritePreview(output io.Writer) error {
 	fmt.Fprintln(table, "\nASSET\tROWS\tTOTAL")
 	f.writeTotals(table, func(index int) string { return f.Rows[index].Asset.GetCode() })
 	return table.Flush()
+}
+
+func (f *File) describeOptions(options types.RowOptions) string {
+	fields := options.GetFields()
+	var parts []string
+	addPart := func(isPresent bool, text string) {
+		if isPresent {
+			parts = append(parts, text)
+		}
+	}
+	addPart(f.isTradeFile, fmt.Sprintf("trade %q", fields.TradeID))
+	addPart(!f.isTradeFile && fields.CreditFirm != nil, "payee checked")
+	addPart(!f.isTradeFile && fields.CanWait, "wait")
+	addPart(fields.Reserves, "reserve")
+	addPart(fields.IsNet, "net")
+	addPart(fields.Deadline != 0, "until "+fields.Deadline.ToTime().UTC().Format(time.RFC3339))
+	addPart(fields.EndToEndID != "", fmt.Sprintf("end-to-end id %q", fields.EndToEndID))
+	addPart(!fields.MessageHash.IsZero(), fmt.Sprintf("message hash %.8s", fields.MessageHash))
+	return strings.Join(parts, ", ")
 }
 
 // writeTotals writes one line with row count and sum for each label. Rows with one label have one asset code, but
@@ -74,7 +99,7 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 		if result.isRepeat {
 			repeatCount++
 		}
-		if result.getStatus() == client.StatusSettled {
+		if result.getStatus() == client.StatusSettled || (s.File.isTradeFile && s.File.Rows[index].ContinuesGroup) {
 			continue
 		}
 		if unsettledCount++; unsettledCount <= maxListedRows {
@@ -83,7 +108,7 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 		}
 	}
 	if unsettledCount > maxListedRows {
-		fmt.Fprintf(table, "(%d more rows did not settle; --out lists all)\n", unsettledCount-maxListedRows)
+		fmt.Fprintf(table, "(%d more %s did not settle; --out lists all)\n", unsettledCount-maxListedRows, s.File.GetUnitName())
 	}
 	if repeatCount > 0 {
 		fmt.Fprintf(table, "%d of %d rows were executed by an earlier submission. They show that outcome, and nothing was paid again.\n",

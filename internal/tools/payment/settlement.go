@@ -2,6 +2,7 @@ package payment
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,12 +27,16 @@ type Settlement struct {
 	ReceiptsDirectory string
 	// ReceiptSet, if set, gets all receipts as one set, together with those that it holds already.
 	ReceiptSet *ReceiptSetFile
+	// FollowsEnds makes Run wait until no row is open.
+	FollowsEnds bool
 	// ResultCount counts the rows that have their result.
 	ResultCount atomic.Int64
 
 	results   []rowResult
 	receipts  *receiptWriter
 	startTime time.Time
+	// open has the rows whose first result was open. Their receipts are written last, when the latest result is known.
+	open openRows
 }
 
 // rowResult is what the reports need of a client.Result, whose proof is up to 25 times as large.
@@ -62,7 +67,7 @@ func getPosition(result *client.Result) types.Position {
 }
 
 // Run submits every row, none before its offset, and waits for all results. If ctx ends first it closes c, and the rows that were
-// under way are unknown. An error means that receipt files are missing; every row has its result even then.
+// under way are unknown. An error means that receipt files or the ends of open rows are missing; every row has its result even then.
 func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
@@ -71,6 +76,10 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	s.startTime = time.Now()
 	// Excess lookalikes take several reference windows, which may exceed the timeout. So they get further passes while each answers a row.
 	for previousCount := len(rows); ; {
+		if s.File.isTradeFile {
+			s.postTrades(ctx, c)
+			break
+		}
 		s.submitUnansweredRows(ctx, c)
 		unknownCount := s.CountStatus(client.StatusUnknown)
 		if unknownCount == 0 || unknownCount == previousCount || ctx.Err() != nil {
@@ -82,7 +91,8 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 		previousCount = unknownCount
 		s.ResultCount.Add(-int64(unknownCount))
 	}
-	return s.receipts.waitForFiles()
+	endErr := s.finishOpenRows(ctx, c)
+	return errors.Join(endErr, s.receipts.waitForFiles())
 }
 
 // submitUnansweredRows submits the rows that have no result or an unknown one, and waits for their results.
@@ -106,10 +116,8 @@ func (s *Settlement) submitUnansweredRows(ctx context.Context, c *client.Client)
 		first, startTime := index+1-len(group), time.Now()
 		recordResults := func(results []client.Result) {
 			for offset := range results {
-				s.results[first+offset] = newRowResult(&results[offset], time.Since(startTime))
-				s.receipts.enqueueResult(results[offset])
+				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, results[offset])
 			}
-			s.ResultCount.Add(int64(len(results)))
 			pending.Done()
 		}
 		pending.Add(1)
@@ -124,6 +132,31 @@ func (s *Settlement) submitUnansweredRows(ctx context.Context, c *client.Client)
 		group = group[:0]
 	}
 	pending.Wait()
+}
+
+// rowRange is the rows that share one result: a row of a payment file, or the legs of a trade.
+type rowRange struct {
+	first, count int
+	startTime    time.Time
+}
+
+func (s *Settlement) setResults(rows rowRange, result *client.Result, arrivalTime time.Time) {
+	value := newRowResult(result, arrivalTime.Sub(rows.startTime))
+	for index := range rows.count {
+		s.results[rows.first+index] = value
+	}
+}
+
+// recordResult takes the first result of rows, for which a receipt slot is reserved. It does not block.
+func (s *Settlement) recordResult(ctx context.Context, c *client.Client, rows rowRange, result client.Result) {
+	s.setResults(rows, &result, time.Now())
+	if result.IsOpen() {
+		s.receipts.enqueueResult(client.Result{}) // This only frees the slot.
+		s.addOpenRows(ctx, c, rows, result)
+		return
+	}
+	s.receipts.enqueueResult(result)
+	s.ResultCount.Add(int64(rows.count))
 }
 
 // CountStatus returns the number of rows with status.

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	followFlag = "follow"
+
+	postExitStatusHelp = `Exit status 0: it has settled, now or earlier.
+Exit status 1: it has ended without settlement or was refused, or its outcome is unknown.
+Exit status 2: the file or the arguments were refused, and nothing was sent.
+Exit status 3: it is open: it has not settled, and still may.`
+)
+
+func newInstructionCommand() *cobra.Command {
+	return newCommandGroup("instruction", "List, post, approve and cancel what waits to settle",
+		newInstructionListCommand(), newInstructionPostCommand(), newInstructionCancelCommand(),
+		newGroupActionCommand("approve ID", "Approve the firm's debits in an instruction, or add the second approval above a threshold", newApproval),
+	)
+}
+
+// addPostFlags turns r into a command that posts an instruction, and reports that instruction's status.
+func (r *actionRun) addPostFlags(deadline *deadlineFlag) *cobra.Command {
+	r.command.Flags().Var(deadline, "deadline", deadlineHelp)
+	r.command.Flags().BoolVar(&r.follows, followFlag, false, "keep running until it has settled or ended otherwise")
+	requireFlags(r.command, "deadline")
+	return requireReference(r.command)
+}
+
+// updatePostResult replaces an open result by its end, if it has one. Otherwise it returns the instruction.
+func (r *actionRun) updatePostResult(result *client.Result) (*instructionReport, error) {
+	if !result.IsOpen() {
+		return nil, nil
+	}
+	ctx, results := r.command.Context(), []client.Result{*result}
+	var instructions []client.Instruction
+	var err error
+	if r.follows {
+		err = r.client.WaitForEnds(ctx, results)
+	} else if instructions, err = listInstructions(ctx, r.client, client.InstructionQuery{Submitter: r.key.Firm, Reference: r.reference}); err == nil {
+		err = r.client.FindEnds(ctx, results)
+	}
+	if *result = results[0]; err != nil {
+		return nil, fmt.Errorf("the instruction may have ended since; rerun with --reference %s: %w", r.reference, err)
+	}
+	if !result.IsOpen() || len(instructions) == 0 {
+		return nil, nil
+	}
+	return new(newInstructionReport(&instructions[0])), nil
+}
+
+func newInstructionPostCommand() *cobra.Command {
+	var deadline deadlineFlag
+	post := new(action.PostInstruction)
+	r := newActionRun("post DEBIT:CREDIT:AMOUNT:ASSET... --deadline TIME --reference TEXT", "Post legs that settle all or none, once approved and funded",
+		cobra.RangeArgs(1, types.MaxGroupTransfers), func(r *actionRun, arguments []string) (_ action.Action, err error) {
+			post.Rows, err = r.parseGroupRows(arguments)
+			post.Deadline = deadline.Time
+			return post, err
+		})
+	r.command.Long = "Posting approves the firm's own debits. Each other debited firm runs instruction approve. If both firms would post, use trade post.\n\n" + postExitStatusHelp
+	r.command.Flags().BoolVar(&post.Reserves, "reserve", false, "hold the firm's debits until the instruction ends, or fail at once")
+	r.command.Flags().StringVar(&post.EndToEndID, "end-to-end-id", "", "`TEXT` that the payees see in their feeds and statements")
+	return r.addPostFlags(&deadline)
+}
+
+func newInstructionCancelCommand() *cobra.Command {
+	var submitter, counterparty string
+	command := newActionCommand("cancel {REFERENCE | TRADE_ID --counterparty NAME}", "End a waiting row or group, a post, a trade or a cycle without settlement", cobra.ExactArgs(1),
+		func(r *actionRun, arguments []string) (action.Action, error) {
+			firm, err := r.findFirm("submitter", cmp.Or(submitter, r.key.Firm))
+			if err != nil {
+				return nil, err
+			}
+			cancel := &action.CancelInstruction{Firm: firm.ID, Reference: tablefile.ParseReference(arguments[0])}
+			r.description = fmt.Sprintf("cancel instruction %+q of %s", cancel.Reference, firm.Name)
+			if counterparty == "" {
+				return cancel, nil
+			}
+			other, err := r.findFirm("counterparty", counterparty)
+			if err != nil {
+				return nil, err
+			}
+			r.description = fmt.Sprintf("cancel trade %+q of %s with %s", cancel.Reference, firm.Name, other.Name)
+			cancel.Reference = types.GetTradeReference(other.ID, cancel.Reference)
+			return cancel, nil
+		})
+	command.Long = `The status withdrawn means that the instruction will never settle. not_found does not: the instruction may have
+settled, or may not have arrived yet. transfer get shows its end. --reference is that of the cancellation itself.`
+	command.Flags().StringVar(&submitter, "submitter", "", "`NAME` of the firm whose reference it is (default: the acting firm)")
+	command.Flags().StringVar(&counterparty, "counterparty", "", "cancel the trade with this id and the firm with this `NAME` or BIC")
+	return command
+}
+
+func listInstructions(ctx context.Context, c *client.Client, query client.InstructionQuery) (instructions []client.Instruction, _ error) {
+	for instruction, err := range c.ListInstructions(ctx, query) {
+		if err != nil {
+			return nil, err
+		}
+		instructions = append(instructions, instruction)
+	}
+	return instructions, nil
+}

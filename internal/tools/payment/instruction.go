@@ -1,0 +1,32 @@
+package payment
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+)
+
+// DescribeStage says what an open instruction waits for. It returns "" for one that has ended.
+func DescribeStage(instruction *client.Instruction) string {
+	switch instruction.Stage {
+	case client.StageUnmatched:
+		if instruction.OtherReference == "" {
+			return fmt.Sprintf("unmatched: %s has no open side of trade %q", instruction.Counterparty, instruction.TradeID)
+		}
+		return fmt.Sprintf("unmatched: the sides of trade %q differ in %s", instruction.TradeID, instruction.DifferingField)
+	case client.StageUnapproved:
+		return "needs an approval of " + strings.Join(instruction.MissingFirms, ", ")
+	case client.StageQueued:
+		var parts []string
+		for _, shortfall := range instruction.Shortfalls {
+			part := fmt.Sprintf("account %d of %s is short", shortfall.Account, shortfall.Firm)
+			if shortfall.Amount > 0 {
+				part += fmt.Sprintf(" by %s %s", shortfall.Asset.FormatAmount(shortfall.Amount), shortfall.Asset.GetCode())
+			}
+			parts = append(parts, part)
+		}
+		return strings.TrimSuffix("queued: "+strings.Join(parts, "; "), ": ")
+	}
+	return ""
+}
