@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const defaultStartTimeout = 5 * time.Minute
@@ -37,6 +38,8 @@ type devnetInitFlags struct {
 	hosts                         []string
 	splitsFirms, hasPublicMetrics bool
 	seed                          string
+	bics                          map[string]string
+	defaultIDs                    []types.AccountID
 }
 
 func newDevnetInitFlags(command *cobra.Command) *devnetInitFlags {
@@ -50,6 +53,8 @@ func newDevnetInitFlags(command *cobra.Command) *devnetInitFlags {
 	f.flagSet.BoolVar(&f.hasPublicMetrics, "public-metrics", false, "with --hosts, open the unauthenticated metrics listeners on every interface")
 	f.flagSet.StringVar(&f.seed, "seed", "", "derive all keys from `TEXT`, so that each host can run the same init (default: random keys)")
 	registerDecimalSeparatorFlag(f.flagSet, &f.decimalSeparator)
+	registerBICFlag(f.flagSet, &f.bics)
+	registerDefaultAccountFlag(f.flagSet, &f.defaultIDs)
 	command.Flags().AddFlagSet(f.flagSet)
 	command.MarkFlagsMutuallyExclusive("validators", "validators-file")
 	return f
@@ -65,6 +70,7 @@ func (f *devnetInitFlags) createDevnet(directory string) error {
 		return newUsageError(errors.New("--split-firms needs --hosts"))
 	}
 	options.Hosts, options.SplitsFirms, options.HasPublicMetrics, options.Seed = f.hosts, f.splitsFirms, f.hasPublicMetrics, f.seed
+	options.BICs, options.DefaultAccounts = f.bics, f.defaultIDs
 	fileOptions := tablefile.Options{Assets: options.Assets}
 	if fileOptions.DecimalSeparator, err = parseDecimalSeparator(f.decimalSeparator); err != nil {
 		return newUsageError(err)

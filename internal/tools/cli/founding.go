@@ -76,6 +76,7 @@ func newFoundingCharterCommand() *cobra.Command {
 	flags.StringVar(&s.bondAsset, "bond-asset", "", "`CODE` of the asset in which bonds are posted")
 	flags.StringArrayVar(&s.auditors, "auditor", nil, "`PUBLIC_KEY` that may read everything (repeatable)")
 	flags.StringArrayVar(&s.parameters, "parameter", nil, "set a consensus parameter, as `NAME=INTEGER` (repeatable)")
+	registerBICFlag(flags, &s.charter.BICs)
 	s.outputPath = charterFileName
 	addFileFlag(command, &s.outputPath, "out", "json", "`FILE` to write")
 	requireFlags(command, "name", "founders", "asset", "bond-asset")
@@ -119,6 +120,7 @@ type registrationSetup struct {
 	readCharter                                                 func() (*founding.Charter, error)
 	readKey                                                     func() (*crypto.Ed25519PrivateKey, error)
 	firm, bond, accountsPath, decimalSeparator, outputDirectory string
+	defaultIDs                                                  []types.AccountID
 	keys, validatorPaths                                        []string
 }
 
@@ -140,6 +142,7 @@ other founders may see: it has the firm's opening balances and its part of the s
 	flags.StringVar(&s.bond, "bond", "", "the firm's bond, as an `AMOUNT` of the bond asset (default: none, or that of the predecessor)")
 	addFileFlag(command, &s.accountsPath, "accounts", "csv", "`CSV` of the firm's opening accounts: account,firm,asset,balance")
 	registerDecimalSeparatorFlag(flags, &s.decimalSeparator)
+	registerDefaultAccountFlag(flags, &s.defaultIDs)
 	addDirectoryFlag(command, &s.outputDirectory, "out", "`DIR` to write to")
 	requireFlags(command, "firm", "out")
 	return command
@@ -159,8 +162,8 @@ func (s *registrationSetup) createRegistration(command *cobra.Command) error {
 		return err
 	}
 	var share bytes.Buffer
-	if charter.Predecessor == nil || s.accountsPath != "" {
-		if registration.AccountsHash, err = s.writeShare(charter, &share); err != nil {
+	if charter.Predecessor == nil || s.accountsPath != "" || len(s.defaultIDs) > 0 {
+		if registration.AccountsHash, err = s.writeShare(charter, registration, &share); err != nil {
 			return err
 		}
 	}
@@ -218,7 +221,8 @@ func (s *registrationSetup) buildRegistration(charter *founding.Charter, adminKe
 	return registration, err
 }
 
-func (s *registrationSetup) writeShare(charter *founding.Charter, share *bytes.Buffer) (types.Hash, error) {
+// writeShare also sets the default accounts of registration.
+func (s *registrationSetup) writeShare(charter *founding.Charter, registration *founding.Registration, share *bytes.Buffer) (types.Hash, error) {
 	separator, err := parseDecimalSeparator(s.decimalSeparator)
 	var rows []tablefile.Account
 	if err == nil && s.accountsPath != "" {
@@ -235,5 +239,11 @@ func (s *registrationSetup) writeShare(charter *founding.Charter, share *bytes.B
 		}
 		accounts[index] = types.Account{ID: row.ID, Asset: row.Asset, Balance: row.Balance}
 	}
+	// In a share, every account has the firm number 0.
+	firms, err := founding.BuildPayees(&types.Genesis{Firms: make([]types.GenesisFirm, 1)}, nil, s.defaultIDs, accounts)
+	if err != nil {
+		return types.Hash{}, err
+	}
+	registration.DefaultAccounts = firms[0].DefaultAccounts
 	return ledger.WriteAccountsFile(share, accounts, crypto.GenerateSeed())
 }

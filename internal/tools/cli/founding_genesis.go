@@ -59,7 +59,7 @@ func (a *genesisAssembly) assembleGenesis(command *cobra.Command, paths []string
 	if charter.Predecessor == nil && a.accountsHash != "" {
 		err = genesis.AccountsHash.UnmarshalText([]byte(strings.ToLower(a.accountsHash)))
 	} else if charter.Predecessor == nil {
-		accounts, err = founding.MergeAccounts(genesis, registrations, func(registration *founding.Registration) ([]byte, error) {
+		accounts, err = founding.MergeAccounts(charter, genesis, registrations, func(registration *founding.Registration) ([]byte, error) {
 			return os.ReadFile(filepath.Join(filepath.Dir(paths[slices.Index(registrations, registration)]), registration.Firm+accountsSuffix))
 		}, &accountsFile)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	foundingfiles "github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -80,8 +81,12 @@ func (f *founding) writeGenesis() (err error) {
 	if err := f.genesis.Validate(); err != nil {
 		return err
 	}
+	payees, err := foundingfiles.BuildPayees(f.genesis, f.options.BICs, f.options.DefaultAccounts, accounts)
+	if err != nil {
+		return err
+	}
 	if err := writeFile(f.getPath(accountsFileName), 0o600, func(output io.Writer) (err error) {
-		f.genesis.AccountsHash, err = ledger.WriteAccountsFile(output, accounts, f.secrets.deriveSecret("salt"))
+		f.genesis.AccountsHash, err = ledger.WriteAccountsFileWithFirms(output, accounts, f.secrets.deriveSecret("salt"), payees)
 		return err
 	}); err != nil {
 		return err

@@ -33,6 +33,9 @@ type InitOptions struct {
 	Validators []tablefile.Validator
 	// Accounts are the opening balances; nil selects three sample accounts for each firm.
 	Accounts []tablefile.Account
+	// BICs, by firm name, and DefaultAccounts are those of the genesis.
+	BICs            map[string]string
+	DefaultAccounts []types.AccountID
 	// Assets are declared in addition to those of Accounts.
 	Assets     []types.Asset
 	Parameters types.Parameters

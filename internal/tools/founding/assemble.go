@@ -112,7 +112,7 @@ func ListPowerWarnings(validators *types.ValidatorSet) (warnings []string) {
 
 // MergeAccounts writes the accounts file from the share of each of registrations, and sets
 // genesis.AccountsHash. The salt seed is secret if one founder's part of it is. It returns all accounts.
-func MergeAccounts(genesis *types.Genesis, registrations []*Registration, readShare func(*Registration) ([]byte, error), output io.Writer,
+func MergeAccounts(charter *Charter, genesis *types.Genesis, registrations []*Registration, readShare func(*Registration) ([]byte, error), output io.Writer,
 ) (accounts []types.Account, err error) {
 	seeds := make([]byte, len(genesis.Firms)*len(crypto.Seed{}))
 	for _, registration := range registrations {
@@ -134,8 +134,16 @@ func MergeAccounts(genesis *types.Genesis, registrations []*Registration, readSh
 		}
 		copy(seeds[int(id)*len(seed):], seed[:])
 	}
+	firms, err := BuildPayees(genesis, charter.BICs, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, registration := range registrations {
+		id, _ := genesis.FindFirm(registration.Firm)
+		firms[id].DefaultAccounts = registration.DefaultAccounts // The writer checks them.
+	}
 	var file bytes.Buffer
-	if genesis.AccountsHash, err = ledger.WriteAccountsFile(&file, accounts, crypto.Seed(crypto.HashTagged("zuvaro/founding-salts/v1", seeds))); err != nil {
+	if genesis.AccountsHash, err = ledger.WriteAccountsFileWithFirms(&file, accounts, crypto.Seed(crypto.HashTagged("zuvaro/founding-salts/v1", seeds)), firms); err != nil {
 		return nil, err
 	}
 	// Loading the file checks its assets and supplies, as every node will.

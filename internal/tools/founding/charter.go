@@ -27,6 +27,8 @@ type Charter struct {
 	Auditors   []crypto.Ed25519PublicKey `json:"auditors"`
 	// Founders are the firms that register and confirm the genesis.
 	Founders []string `json:"founders"`
+	// BICs has the BIC of each founder that has one, by name. It is here because a firm must not choose its own unseen.
+	BICs map[string]string `json:"bics,omitempty"`
 	// Predecessor is set if the chain continues the balances of another one.
 	Predecessor *Predecessor `json:"predecessor,omitempty"`
 }
@@ -96,8 +98,14 @@ func (c *Charter) Validate() error {
 			return fmt.Errorf("founder %q is listed twice or is not a firm of the predecessor", name)
 		}
 	}
+	if c.Predecessor != nil && len(c.BICs) > 0 {
+		return errors.New("a successor's charter has no bics, because its firms keep theirs")
+	}
+	_, err := BuildPayees(genesis, c.BICs, nil, nil)
+	if err != nil {
+		return err
+	}
 	// Genesis.Validate has the remaining rules, and needs some validator.
-	var err error
 	if genesis.Validators, err = types.NewValidatorSet([]types.Validator{{Name: "any", Firm: c.Founders[0], Power: 1}}); err != nil {
 		return err
 	}

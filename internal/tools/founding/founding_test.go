@@ -71,7 +71,7 @@ func TestEveryOrderGivesOneGenesis(t *testing.T) {
 		registrations = append(registrations[1:], registrations[0])
 		genesis := chaintest.Must(Assemble(charter, registrations, modelscheme.Scheme{}))
 		var file bytes.Buffer
-		chaintest.Must(MergeAccounts(genesis, registrations, readShare, &file))
+		chaintest.Must(MergeAccounts(charter, genesis, registrations, readShare, &file))
 		if account, _ := chaintest.Must(chain.NewState(genesis, &file, modelscheme.Scheme{})).GetAccount(2); account.Firm != 2 || account.Balance != 5 {
 			t.Errorf("account 2 is %v", account)
 		}
@@ -129,9 +129,9 @@ func TestBadAccountSharesAreRefused(t *testing.T) {
 	charter, colliding := newCharter(), encodeShare(3, 1)
 	registrations := newRegistrations(charter, func(r *Registration) { r.AccountsHash = crypto.HashBytes(colliding) })
 	genesis := chaintest.Must(Assemble(charter, registrations, modelscheme.Scheme{}))
-	_, err := MergeAccounts(genesis, registrations, readShare, new(bytes.Buffer))
+	_, err := MergeAccounts(charter, genesis, registrations, readShare, new(bytes.Buffer))
 	expectError(t, err, `accounts of firm "firm03" have SHA-256`)
-	_, err = MergeAccounts(genesis, registrations, func(r *Registration) ([]byte, error) {
+	_, err = MergeAccounts(charter, genesis, registrations, func(r *Registration) ([]byte, error) {
 		if r.Firm == "firm03" {
 			return colliding, nil
 		}

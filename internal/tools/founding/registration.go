@@ -24,6 +24,8 @@ type Registration struct {
 	// AccountsHash is the SHA-256 of the firm's share of the accounts file, which has its opening
 	// accounts and its part of the salt seed. It is zero for a chain with a predecessor.
 	AccountsHash types.Hash `json:"accounts_hash"`
+	// DefaultAccounts are among the firm's opening accounts, at most one for each asset.
+	DefaultAccounts []action.NewAccount `json:"default_accounts,omitempty"`
 	// SigningKey is an admin key among Keys, or among the firm's keys in the predecessor.
 	SigningKey crypto.Ed25519PublicKey `json:"signing_key"`
 	Signature  crypto.Ed25519Signature `json:"signature"`
@@ -86,7 +88,7 @@ func (r *Registration) checkAuthority(charter *Charter) error {
 		return errors.New("it is not signed by one of its admin keys, or was changed afterwards")
 	}
 	if inherited, isInherited := charter.FindInheritedFirm(r.Firm); isInherited {
-		if !hasAdminKey(inherited.Keys, r.SigningKey) || r.Bond != inherited.Bond || !r.AccountsHash.IsZero() {
+		if !hasAdminKey(inherited.Keys, r.SigningKey) || r.Bond != inherited.Bond || !r.AccountsHash.IsZero() || len(r.DefaultAccounts) > 0 {
 			return errors.New("it must be signed by an admin key of the predecessor, keep its bond, and add no account")
 		}
 	}

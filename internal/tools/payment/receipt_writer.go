@@ -59,15 +59,19 @@ func (w *receiptWriter) reserveSlot() {
 	}
 }
 
+// releaseSlot returns a reserved slot unused.
+func (w *receiptWriter) releaseSlot() {
+	if w != nil {
+		<-w.slots
+	}
+}
+
 // enqueueResult uses a reserved slot, and does not block.
 func (w *receiptWriter) enqueueResult(result client.Result) {
 	if w == nil {
 		return
 	}
-	if result.HasReceipt() {
-		w.queue <- result
-	}
-	if !result.IsRepeat || !result.HasReceipt() {
+	if w.queue <- result; !result.IsRepeat {
 		<-w.slots
 	}
 }
@@ -87,7 +91,7 @@ func (w *receiptWriter) waitForFiles() error {
 // drainQueue keeps releasing slots after an error, so that a full disk does not stop the settlement.
 func (w *receiptWriter) drainQueue() (err error) {
 	for result := range w.queue {
-		if err == nil {
+		if err == nil && result.HasReceipt() {
 			err = w.writeReceipt(&result)
 		}
 		if result.IsRepeat {

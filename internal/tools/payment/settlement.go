@@ -151,7 +151,7 @@ func (s *Settlement) setResults(rows rowRange, result *client.Result, arrivalTim
 func (s *Settlement) recordResult(ctx context.Context, c *client.Client, rows rowRange, result client.Result) {
 	s.setResults(rows, &result, time.Now())
 	if result.IsOpen() {
-		s.receipts.enqueueResult(client.Result{}) // This only frees the slot.
+		s.receipts.releaseSlot()
 		s.addOpenRows(ctx, c, rows, result)
 		return
 	}
