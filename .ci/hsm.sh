@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests firm keys in a PKCS #11 token: pays, administers and votes on a devnet with no firm's seed on disk.
+# Tests firm keys in a PKCS #11 token: runs the settlement day and the gateway, administers and votes with no firm's seed on disk.
 # Installs Debian's SoftHSM, Python and JDK if they are missing, so that the gateway's example skips no client.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -30,16 +30,26 @@ go test -count 1 ./crypto/pkcs11key
 echo 123456 >"$work/pin"
 format_uri() { echo "pkcs11:token=zuvaro;object=$1?module-path=$ZUVARO_TEST_PKCS11_MODULE&pin-source=$work/pin"; }
 
-zuvaro devnet up --dir "$devnet" ${BASE_PORT:+--base-port "$BASE_PORT"}
-for firm in firm00 firm01 firm02 firm03; do
-  uri=$(format_uri "$firm")
-  public_key=$(zuvaro key generate "$uri")
-  [[ $(zuvaro key show "$uri") == "$public_key" ]]
-  zuvaro firm set-keys "$public_key=admin,submit,approve,read" --firm "$firm" --devnet "$devnet"
-  sed -i "s|keys/$firm.key|${uri//&/\\&}|" "$devnet/client.toml"
-done
-rm -r "$devnet/keys"
+# Starts a new devnet whose firms have only keys in the token, with labels that start with $1.
+start_devnet() {
+  local firm uri public_key
+  zuvaro devnet up --dir "$devnet" --block-interval 200ms ${BASE_PORT:+--base-port "$BASE_PORT"}
+  for firm in firm00 firm01 firm02 firm03; do
+    uri=$(format_uri "$1$firm")
+    public_key=$(zuvaro key generate "$uri")
+    [[ $(zuvaro key show "$uri") == "$public_key" ]]
+    zuvaro firm set-keys "$public_key=admin,submit,approve,read" --firm "$firm" --devnet "$devnet"
+    sed -i "s|keys/$firm.key|${uri//&/\\&}|" "$devnet/client.toml"
+  done
+  rm -r "$devnet/keys"
+}
 
+start_devnet day-
+bash examples/settlement-day/run.sh "$devnet"
+zuvaro devnet down --dir "$devnet"
+rm -r "$devnet"
+
+start_devnet ""
 zuvaro account open 190=USD --firm firm00 --key "$(format_uri firm00)" --devnet "$devnet"
 bash examples/gateway/run.sh "$devnet"
 for _ in 1 2; do

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"reflect"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,16 +71,4 @@ func replaceFile(path string, data []byte) error {
 // runOffline returns the RunE of a command that works only on files, so that every error is a refusal of its input.
 func runOffline(run func(command *cobra.Command, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error { return newUsageError(run(command, arguments)) }
-}
-
-// parseDeadline parses an RFC 3339 time, or a positive duration from now.
-func parseDeadline(text string) (types.Time, error) {
-	if duration, err := time.ParseDuration(text); err == nil && duration > 0 {
-		return types.NewTime(time.Now().Add(duration)), nil
-	}
-	deadline, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return 0, fmt.Errorf("--deadline %q is neither a time such as 2030-01-31T16:00:00Z nor a duration such as 72h", text)
-	}
-	return types.NewTime(deadline), nil
 }

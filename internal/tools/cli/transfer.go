@@ -94,14 +94,11 @@ A row fails for good if its account lacks the funds at that moment, unless it ca
 Nothing is guessed: declare an export's other columns, comments and placeholders by flags, or once
 in a table [layouts.NAME] of the client config. A refusal prints the flag and the line to add.
 
-With --agents, FILE is one ISO 20022 message: a pacs.008, pacs.009 or pacs.004.`)
+If its name ends in .xml, or with --agents, FILE is one ISO 20022 message: a pacs.008, pacs.009 or pacs.004.`)
 	flags := s.command.Flags()
 	flags.BoolVar(&s.isQueued, "queue", false, "let each row whose wait is empty wait for funds, or for a second approval, until its deadline")
 	flags.StringArrayVar(&s.layoutFlags.additions.EmptyGroups, tablefile.EmptyGroupFlag, nil, "the group `LABEL` stands for no group; repeatable")
-	addFileFlag(s.command, &s.agentsPath, agentsFlag, "toml", "read an ISO 20022 message, with the account of each agent and currency in this `FILE`")
-	for _, name := range []string{"layout", tablefile.ExpectRowsFlag, tablefile.ExpectTotalFlag, "deadline", "queue"} {
-		s.command.MarkFlagsMutuallyExclusive(agentsFlag, name)
-	}
+	addFileFlag(s.command, &s.agentsPath, agentsFlag, "toml", "`FILE` with the accounts of agents in an ISO 20022 message, instead of the ledger's default accounts")
 	return s.command
 }
 
@@ -127,22 +124,26 @@ func (s *transferSubmission) submitFile(path string) error {
 	return errors.Join(err, c.Close())
 }
 
-func (s *transferSubmission) readFile(path string, options tablefile.Options, keys []client.FirmKey) (*payment.File, error) {
+func (s *transferSubmission) readFile(path string, options tablefile.Options, firms *payment.Firms, keys []client.FirmKey) (_ *payment.File, err error) {
 	if s.isTradeFile {
 		return payment.ReadTradeFile(path, options, keys[0])
 	}
-	if s.agentsPath == "" {
-		if strings.EqualFold(filepath.Ext(path), ".xml") {
-			return nil, fmt.Errorf("%s: an ISO 20022 message needs --%s FILE, with the account of each agent", path, agentsFlag)
-		}
+	if s.agentsPath == "" && !strings.EqualFold(filepath.Ext(path), ".xml") {
 		return payment.ReadFile(path, options, keys)
 	}
-	agents, err := iso20022.ReadAgents(s.agentsPath)
-	if err != nil {
-		return nil, err
+	for _, name := range []string{"layout", tablefile.ExpectRowsFlag, tablefile.ExpectTotalFlag, "deadline", "queue"} {
+		if s.command.Flags().Changed(name) {
+			return nil, fmt.Errorf("--%s does not apply to an ISO 20022 message", name)
+		}
 	}
-	file, err := payment.ReadMessageFile(path, agents, options, keys)
-	if options.IsAssetListPartial && errors.Is(err, iso20022.ErrUnknownAsset) {
+	var agents iso20022.Agents
+	if s.agentsPath != "" {
+		if agents, err = iso20022.ReadAgents(s.agentsPath); err != nil {
+			return nil, err
+		}
+	}
+	file, err := payment.ReadMessageFile(path, agents, firms, options, keys)
+	if options.IsAssetListPartial && errors.Is(err, iso20022.ErrNotInDirectory) {
 		err = fmt.Errorf("%w in its genesis, and no node answered", err)
 	}
 	return file, err
@@ -167,7 +168,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	options.Assets, options.IsAssetListPartial = assets, networkErr != nil
 	firms := payment.NewFirms(s.command.Context(), c, networkErr != nil)
 	options.FindFirm, options.Deadline, options.CanWait = firms.FindFirm, s.deadline.Time, s.isQueued
-	file, err := s.readFile(path, options, clientConfig.Keys)
+	file, err := s.readFile(path, options, firms, clientConfig.Keys)
 	if err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", s.layoutFlags.addLayoutAdvice(err)))
 	}
@@ -232,7 +233,11 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 			openCount, rowCount, followFlag)
 	}
 	if failedCount := rowCount - openCount - settlement.CountStatus(client.StatusSettled); failedCount > 0 {
-		return errors.Join(fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid", failedCount, rowCount), err)
+		advice := "a new reference makes a new payment, so give one only to a row whose reference has not paid"
+		if s.isTradeFile {
+			advice = "a new trade_id makes a new trade, so agree on one only for a trade that has settled on neither side's terms"
+		}
+		return errors.Join(fmt.Errorf("%d of %d rows did not settle; %s", failedCount, rowCount, advice), err)
 	}
 	if err != nil {
 		return &exitError{exitOpen, err}

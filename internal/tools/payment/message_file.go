@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"fmt"
 	"io"
 	"time"
 
@@ -9,8 +10,21 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 )
 
+// recognizeRepeat reports a row that names only its payee as a repeat, also if the payee's default account has changed since.
+func (f *File) recognizeRepeat(index int, result client.Result) client.Result {
+	row := &f.Rows[index]
+	if f.messageDefinition == "" && !row.HasDefaultCredit {
+		return result
+	}
+	repeat := iso20022.RecognizeRepeat(&row.Transfer, result)
+	if row.HasDefaultCredit && repeat.HasReceipt() && repeat.GetOutcome().Transfer.Debit != row.Debit {
+		return result
+	}
+	return repeat
+}
+
 // ReadMessageFile is ReadFile for one ISO 20022 message. Of options it uses the assets.
-func ReadMessageFile(path string, agents iso20022.Agents, options tablefile.Options, keys []client.FirmKey) (*File, error) {
+func ReadMessageFile(path string, agents iso20022.Agents, firms *Firms, options tablefile.Options, keys []client.FirmKey) (*File, error) {
 	file, err := newFile(path, options, keys)
 	if err != nil {
 		return nil, err
@@ -24,7 +38,11 @@ func ReadMessageFile(path string, agents iso20022.Agents, options tablefile.Opti
 		if err != nil {
 			return nil, err
 		}
-		transfers, err := message.ListTransfers(&iso20022.Directory{Agents: agents, Assets: options.Assets}, time.Time{})
+		directory := &iso20022.Directory{Agents: agents, Assets: options.Assets}
+		if directory.Firms, err = firms.listFirms(); err != nil {
+			return nil, fmt.Errorf("list the firms: %w", err)
+		}
+		transfers, err := message.ListTransfers(directory, time.Time{})
 		for index, transfer := range transfers {
 			file.Rows = append(file.Rows, tablefile.TransferRow{Transfer: transfer, Line: message.Transactions[index].Line})
 		}

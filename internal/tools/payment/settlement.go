@@ -54,6 +54,8 @@ func newRowResult(result *client.Result, latency time.Duration) rowResult {
 	text := resultText{status: result.Status}
 	if result.Err != nil {
 		text.detail = result.Err.Error()
+	} else if result.Status == types.StatusSuperseded.String() {
+		text.detail = "the firm has affirmed the counterparty's terms, which may have settled; zuvaro trade affirm prints their status"
 	}
 	return rowResult{text: unique.Make(text), position: getPosition(result), latencyMilliseconds: uint32(latency.Milliseconds()), isRepeat: result.IsRepeat}
 }
@@ -116,7 +118,7 @@ func (s *Settlement) submitUnansweredRows(ctx context.Context, c *client.Client)
 		first, startTime := index+1-len(group), time.Now()
 		recordResults := func(results []client.Result) {
 			for offset := range results {
-				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, results[offset])
+				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, s.File.recognizeRepeat(first+offset, results[offset]))
 			}
 			pending.Done()
 		}

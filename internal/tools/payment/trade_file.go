@@ -56,7 +56,8 @@ func (f *File) newTradeRequest(trade rowRange) client.ActionRequest {
 	for _, leg := range legs {
 		post.Rows = append(post.Rows, action.GroupRow{Debit: leg.Debit, Credit: leg.Credit, Amount: leg.Amount, Asset: leg.Asset})
 	}
-	return client.ActionRequest{Reference: legs[0].Reference, Action: post}
+	// The file's reader has refused every damaged reference and trade id that has no text marker.
+	return client.ActionRequest{Reference: legs[0].Reference, Action: post, IsReferenceOriginal: true}
 }
 
 func (s *Settlement) postTrades(ctx context.Context, c *client.Client) {

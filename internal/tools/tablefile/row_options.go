@@ -97,7 +97,7 @@ func (t *tableReader) parseFirmCell(column int, findFirm func(string) (*client.F
 }
 
 // parseOptions sets the options of row, and its credit account if that is the default one.
-func (r *transferReader) parseOptions(row *TransferRow, isDefaultCredit bool) (err error) {
+func (r *transferReader) parseOptions(row *TransferRow) (err error) {
 	table := r.table
 	fields := types.OptionalFields{
 		Deadline:   r.options.Deadline,
@@ -126,7 +126,7 @@ func (r *transferReader) parseOptions(row *TransferRow, isDefaultCredit bool) (e
 	if firm != nil {
 		fields.CreditFirm = &firm.ID
 	}
-	if isDefaultCredit {
+	if row.HasDefaultCredit {
 		row.Credit = table.findDefaultAccount(firm, row.Asset)
 	}
 	switch {

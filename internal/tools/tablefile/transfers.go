@@ -69,6 +69,8 @@ type TransferRow struct {
 	Group string
 	// ContinuesGroup marks a row that is in one atomic group with the row before it.
 	ContinuesGroup bool
+	// HasDefaultCredit marks a row whose credit account is the present default account of its payee.
+	HasDefaultCredit bool
 	// Offset is the row's scheduled time, from the start of the run.
 	Offset time.Duration
 }
@@ -133,8 +135,8 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 		return row, err
 	}
 	row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
-	isDefaultCredit := table.cellIndexes[creditFirmColumn] >= 0 && strings.EqualFold(table.getCell(creditColumn), defaultAccountWord)
-	if !isDefaultCredit {
+	row.HasDefaultCredit = table.cellIndexes[creditFirmColumn] >= 0 && strings.EqualFold(table.getCell(creditColumn), defaultAccountWord)
+	if !row.HasDefaultCredit {
 		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
 	}
 	row.Asset = table.parseAsset(assetColumn)
@@ -158,7 +160,7 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 	if err := cmp.Or(table.checkCommentMarker(), row.Validate()); err != nil {
 		return row, err
 	}
-	return row, r.parseOptions(&row, isDefaultCredit)
+	return row, r.parseOptions(&row)
 }
 
 // ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a file whose truncation could change a
