@@ -56,8 +56,8 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 		"s1,T-1,firm03,303,403,1,EUR\ns1,T-1,firm03,401,301,2,USD\ns2,T-2,firm03,303,403,3,EUR\ns2,T-2,firm03,401,301,4,USD\n")
 	c.runOnline(3, "trade post %s --deadline 1h --firm firm02", trades)
 	expectText(t, c.runOnline(2, "trade affirm T-1 T-9 --counterparty firm02 --firm firm03"), "nothing was sent", "T-9")
-	for range 2 {
-		expectText(t, c.runOnline(0, "trade affirm t-1 --counterparty firm02 --firm firm03 --follow"), `Trade "t-1": settled`)
+	for _, tradeID := range []string{"t-1", "T-1"} {
+		expectText(t, c.runOnline(0, "trade affirm %s --counterparty firm02 --firm firm03 --follow", tradeID), `Trade "T-1": settled`)
 	}
 	c.runOnline(0, "instruction cancel T-2 --counterparty firm03 --firm firm02")
 	c.runOnline(1, "trade post %s --deadline 1h --firm firm02 --out %s --receipts %s", trades, resultsPath, directory)

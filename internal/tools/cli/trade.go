@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -72,14 +73,14 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string) error {
 	defer c.Close()
 	ctx := a.command.Context()
 	a.client, a.firm = c, config.Keys[0].Firm
-	alleged, err := listInstructions(ctx, c, client.InstructionQuery{Firm: a.firm, IsAlleged: true})
+	openTrades, err := listInstructions(ctx, c, client.InstructionQuery{Firm: a.firm, Kind: client.KindTrade})
 	if err != nil {
 		return newNotSubmittedError(err)
 	}
 	if a.other, err = payment.NewFirms(ctx, c, false).FindFirm(a.counterparty); err != nil {
 		return newUsageError(fmt.Errorf("--counterparty %.80q: %w", a.counterparty, err))
 	}
-	trades, err := a.selectTrades(ctx, alleged, tradeIDs)
+	trades, err := a.selectTrades(ctx, openTrades, tradeIDs)
 	if err != nil {
 		return err
 	}
@@ -105,13 +106,19 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string) error {
 	return err
 }
 
-// selectTrades returns the alleged trade of each id, or nil if the firm has no more to do for it.
-func (a *tradeAffirmation) selectTrades(ctx context.Context, alleged []client.Instruction, tradeIDs []string) ([]*client.Instruction, error) {
+// selectTrades returns the alleged trade of each id, or nil if the firm has no more to do for it. It replaces each id by the
+// spelling under which the firm uses it, because lookalike ids match, and a lookup is exact.
+func (a *tradeAffirmation) selectTrades(ctx context.Context, openTrades []client.Instruction, tradeIDs []string) ([]*client.Instruction, error) {
 	getKey := func(tradeID string) string { return lookalike.Fold(types.GetTradeReference(a.other.ID, tradeID)) }
 	byKey, isListed := map[string]*client.Instruction{}, map[string]bool{}
-	for index := range alleged {
-		if alleged[index].Firm == a.other.Name {
-			byKey[getKey(alleged[index].TradeID)] = &alleged[index]
+	spellings := map[string]string{}
+	for index := range openTrades {
+		trade := &openTrades[index]
+		switch key := getKey(trade.TradeID); {
+		case trade.Firm == a.firm && trade.Counterparty == a.other.Name:
+			spellings[key] = trade.TradeID
+		case trade.Firm == a.other.Name && trade.Stage == client.StageUnmatched:
+			byKey[key], spellings[key] = trade, cmp.Or(spellings[key], trade.TradeID)
 		}
 	}
 	trades := make([]*client.Instruction, len(tradeIDs))
@@ -121,12 +128,13 @@ func (a *tradeAffirmation) selectTrades(ctx context.Context, alleged []client.In
 		if err := types.ValidateTradeID(tradeID); err != nil || isListed[key] {
 			return nil, newUsageError(fmt.Errorf("trade id %.80q is invalid or repeated", tradeID))
 		}
+		tradeIDs[index] = cmp.Or(spellings[key], tradeID)
 		if trades[index], isListed[key] = byKey[key], true; trades[index] == nil {
-			otherIDs = append(otherIDs, tradeID)
+			otherIDs = append(otherIDs, tradeIDs[index])
 		}
 	}
 	if _, err := a.findOwnSides(ctx, otherIDs); errors.Is(err, client.ErrNotFound) {
-		return nil, newUsageError(fmt.Errorf("nothing was sent, because %s alleges no such trade: %w", a.other.Name, err))
+		return nil, newUsageError(fmt.Errorf("nothing was sent, because %s alleges no such trade now, and this firm has not used the id in exactly that spelling: %w", a.other.Name, err))
 	} else if err != nil {
 		return nil, newNotSubmittedError(err)
 	}
@@ -140,10 +148,7 @@ func (a *tradeAffirmation) findOwnSides(ctx context.Context, tradeIDs []string) 
 	lookups.SetLimit(maxConcurrentTradeLookups)
 	for index, tradeID := range tradeIDs {
 		lookups.Go(func() (err error) {
-			results[index], err = a.client.GetTransfer(ctx, a.firm, types.GetTradeReference(a.other.ID, tradeID))
-			if conflict, isLookalike := errors.AsType[*client.ConflictError](err); isLookalike {
-				results[index] = conflict.First
-			} else if err != nil {
+			if results[index], err = a.client.GetTransfer(ctx, a.firm, types.GetTradeReference(a.other.ID, tradeID)); err != nil {
 				return fmt.Errorf("trade %q: %w", tradeID, err)
 			}
 			return nil
