@@ -31,7 +31,7 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	}
 	expectText(t, c.runOnline(1, submit, payments, resultsPath, directory), "line 4: the deadline has passed", "1 of 3 rows did not settle", "1 of 3 rows are open")
 	expectResults("settled", "waiting", "expired")
-	expectText(t, c.runOnline(0, "transfer get --firm firm00 --reference b"), "account 101 of firm00 is short by 500005.00 USD")
+	expectText(t, c.runOnline(3, "transfer get --firm firm00 --reference b"), "account 101 of firm00 is short by 500005.00 USD")
 	expectText(t, c.runOnline(0, "feed --firm firm00 --unbooked"), ",firm00,b,waiting,")
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	follower := devnettest.NewCommand(t, "transfer", "submit", payments, "--queue", "--deadline", "1h", "--follow", "--out", resultsPath, "--receipts", directory, "--devnet", c.Directory)
@@ -73,5 +73,8 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	c.runOnline(3, submitCycle, cycle, "c2")
 	expectText(t, c.runOnline(0, "cycle list --firm firm00"), "2000000.00 USD to account 102", "and 1 positions of other firms")
 	c.runOnline(0, "instruction cancel c2 --firm firm03")
+	expectText(t, c.runOnline(0, "instruction cancel c2 --firm firm03"), "had ended already: withdrawn at")
+	expectText(t, c.runOnline(1, "instruction cancel b --firm firm00"), "had ended already: settled at")
+	expectText(t, c.runOnline(1, "instruction cancel unsent --firm firm00"), "can still arrive")
 	expectText(t, c.runOnline(1, submitCycle, cycle, "c2"), "withdrawn")
 }

@@ -28,6 +28,8 @@ type actionRun struct {
 	isDryRun, isJSON, follows             bool
 	// description, if set, replaces the action's own, which has only the numbers of firms and minor units.
 	description string
+	// reviseReport, if set, may correct the report of a result.
+	reviseReport func(*actionReport)
 
 	client  *client.Client
 	key     client.FirmKey
@@ -52,6 +54,8 @@ type actionReport struct {
 	Group    *action.GroupID `json:"group,omitempty"`
 	// Instruction is the open instruction that the action has posted.
 	Instruction *instructionReport `json:"instruction,omitempty"`
+	// TargetStatus is the verified status of the instruction that a cancellation did not find open.
+	TargetStatus string `json:"target_status,omitempty"`
 	// isPost marks an action whose status is that of its instruction.
 	isPost bool
 }
@@ -194,6 +198,9 @@ func (r *actionRun) executeAction(value action.Action) error {
 	}
 	report.Status, report.Position, report.IsRepeat = result.Status, types.Position{Height: result.Height, Index: result.Index}, result.IsRepeat
 	report.Reason = r.explainResult(value, &result)
+	if r.reviseReport != nil {
+		r.reviseReport(&report)
+	}
 	reportErr := r.printReport(report)
 	if err := errors.Join(endErr, r.writeReceipt(&result)); err != nil {
 		return err // It is not joined with reportErr, whose exit status may be exitOpen and which has no message.
@@ -291,6 +298,8 @@ func (r *actionRun) printReport(report actionReport) (err error) {
 	switch {
 	case err != nil:
 		return err
+	case report.TargetStatus == types.StatusWithdrawn.String():
+		return nil
 	case report.isPost && report.Status == client.StatusPending:
 		return &exitError{code: exitOpen}
 	case !isAcceptedStatus(report.Status), report.isPost && report.Status != client.StatusSettled:

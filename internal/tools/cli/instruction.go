@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -84,6 +85,7 @@ func newInstructionCancelCommand() *cobra.Command {
 			}
 			cancel := &action.CancelInstruction{Firm: firm.ID, Reference: tablefile.ParseReference(arguments[0])}
 			r.description = fmt.Sprintf("cancel instruction %+q of %s", cancel.Reference, firm.Name)
+			r.reviseReport = func(report *actionReport) { r.explainCancellation(report, firm.Name, cancel.Reference) }
 			if counterparty == "" {
 				return cancel, nil
 			}
@@ -95,11 +97,28 @@ func newInstructionCancelCommand() *cobra.Command {
 			cancel.Reference = types.GetTradeReference(other.ID, cancel.Reference)
 			return cancel, nil
 		})
-	command.Long = `The status withdrawn means that the instruction will never settle. not_found does not: the instruction may have
-settled, or may not have arrived yet. transfer get shows its end. --reference is that of the cancellation itself.`
+	command.Long = `Exit status 0 means that the instruction is withdrawn, now or earlier, and will never settle. Otherwise the reason
+says whether it has settled, has ended in another way, or has not arrived. --reference is that of the cancellation itself.`
 	command.Flags().StringVar(&submitter, "submitter", "", "`NAME` of the firm whose reference it is (default: the acting firm)")
 	command.Flags().StringVar(&counterparty, "counterparty", "", "cancel the trade with this id and the firm with this `NAME` or BIC")
 	return command
+}
+
+// explainCancellation looks up the reference that a cancellation did not find open, because a desk decides by its end whether to pay again.
+func (r *actionRun) explainCancellation(report *actionReport, firm, reference string) {
+	if report.Status != types.StatusNotFound.String() {
+		return
+	}
+	switch target, err := r.client.GetTransfer(r.command.Context(), firm, reference); {
+	case errors.Is(err, client.ErrNotFound):
+		report.Reason = "no instruction that this firm may read has exactly that reference; one that is under way can still arrive, and settle until its deadline"
+	case err != nil:
+		report.Reason = fmt.Sprintf("the instruction was not open, and may have settled; its lookup failed: %v", err)
+	case target.IsOpen():
+		report.TargetStatus, report.Reason = target.Status, "the instruction is open, and may settle; it may have arrived after this cancellation, so cancel it again with a new --reference"
+	default:
+		report.TargetStatus, report.Reason = target.Status, "the instruction had ended already: "+describeResult(&target)
+	}
 }
 
 func listInstructions(ctx context.Context, c *client.Client, query client.InstructionQuery) (instructions []client.Instruction, _ error) {

@@ -22,7 +22,7 @@ var instructionKinds = []string{client.KindRow, client.KindGroup, client.KindPos
 
 // instructionReport is an instruction in JSON output.
 type instructionReport struct {
-	ID           action.GroupID `json:"id"`
+	ID           action.GroupID `json:"id,omitzero"`
 	Kind         string         `json:"kind"`
 	Firm         string         `json:"firm"`
 	Reference    string         `json:"reference"`
@@ -103,7 +103,11 @@ func printInstruction(output io.Writer, instruction *client.Instruction) {
 	if report.Stage == client.StageEnded {
 		state = fmt.Sprintf("%s at %d:%d", report.Status, report.EndPosition.Height, report.EndPosition.Index)
 	}
-	fmt.Fprintf(output, "%s %q of %s: %s\n  id %s, deadline %s\n", report.Kind, report.Reference, report.Firm, state, report.ID, formatTime(instruction.EffectiveDeadline))
+	fmt.Fprintf(output, "%s %q of %s: %s\n  deadline %s", report.Kind, report.Reference, report.Firm, state, formatTime(instruction.EffectiveDeadline))
+	if report.ID != (action.GroupID{}) { // A waiting row has one only if it can need an approval.
+		fmt.Fprintf(output, ", id %s", report.ID)
+	}
+	fmt.Fprintln(output)
 	printLegs(output, "  ", report.Legs)
 	if hiddenCount := instruction.LegCount - len(report.Legs); hiddenCount > 0 {
 		fmt.Fprintf(output, "  and %d positions of other firms\n", hiddenCount)

@@ -31,9 +31,10 @@ func newTransferGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get {--firm NAME --reference TEXT | --position HEIGHT:INDEX}",
 		Short: "Fetch and verify the receipt of a transfer",
-		Long:  "The reference of a posted group gives its rows once it has ended. --receipt and --json give the first row.",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
+		Long: "The reference of a posted group gives its rows once it has ended. --receipt and --json give the first row.\n" +
+			"The exit status is 3 for the reference of a waiting row, or of an open trade, cycle or post of zuvaro instruction.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
 	}
 	l.clientFlags = addClientFlags(command, defaultReadTimeout)
 	command.Flags().StringVar(&l.firm, "firm", "", "`NAME` of the firm that signed the transfer")
@@ -62,11 +63,14 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := printReceipt(command, c, &result, l.receiptPath, l.isJSON); err != nil || l.isJSON || l.position.Height != 0 {
+	if err := printReceipt(command, c, &result, l.receiptPath, l.isJSON); err != nil || l.position.Height != 0 {
 		return err
 	}
-	if result.GetOutcome().Status.IsInterim() {
-		return l.printOpenState(command, c)
+	if result.IsOpen() {
+		return l.printOpenState(command, c, result.Status)
+	}
+	if l.isJSON {
+		return nil
 	}
 	return printFurtherRows(command, c, &result)
 }
@@ -112,15 +116,23 @@ func printReceipt(command *cobra.Command, c *client.Client, result *client.Resul
 	return printVerdict(command, verify.CheckProofs(anchor, receipt), isJSON)
 }
 
-// printOpenState prints what the instruction waits for.
-func (l *transferLookup) printOpenState(command *cobra.Command, c *client.Client) error {
-	instructions, err := listInstructions(command.Context(), c, client.InstructionQuery{Submitter: l.firm, Reference: l.reference})
-	// A node of an earlier release lists only groups.
-	if err != nil || len(instructions) == 0 || instructions[0].Kind == client.KindPostedGroup {
-		return l.printPostedGroup(command, c)
+// printOpenState prints what the instruction waits for. It returns exitOpen, except for a posted group, whose commands exit with 0 while it is pending.
+func (l *transferLookup) printOpenState(command *cobra.Command, c *client.Client, status string) error {
+	// The list is empty if the instruction has just ended, or if the node is of a release that lists only groups.
+	instructions, _ := listInstructions(command.Context(), c, client.InstructionQuery{Submitter: l.firm, Reference: l.reference})
+	if len(instructions) > 0 && instructions[0].Kind != client.KindPostedGroup {
+		if !l.isJSON {
+			printInstruction(command.OutOrStdout(), &instructions[0])
+		}
+		return &exitError{code: exitOpen}
 	}
-	printInstruction(command.OutOrStdout(), &instructions[0])
-	return nil
+	if status == client.StatusWaiting {
+		return &exitError{code: exitOpen}
+	}
+	if l.isJSON {
+		return nil
+	}
+	return l.printPostedGroup(command, c)
 }
 
 // printPostedGroup prints the present state of the group. Before protocol 3, an expiry has no outcome.
