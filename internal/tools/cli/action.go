@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -58,6 +59,8 @@ type actionReport struct {
 	TargetStatus string `json:"target_status,omitempty"`
 	// isPost marks an action whose status is that of its instruction.
 	isPost bool
+	// isAtEnd says that Position is that of a leg, and not of the action.
+	isAtEnd bool
 }
 
 // newActionCommand returns a command that submits what build returns. An error of build is a usage error, unless it is an exitError.
@@ -197,6 +200,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 		report.Instruction, endErr = r.updatePostResult(&result)
 	}
 	report.Status, report.Position, report.IsRepeat = result.Status, types.Position{Height: result.Height, Index: result.Index}, result.IsRepeat
+	report.isAtEnd = result.HasReceipt() && result.GetOutcome().Action == nil
 	report.Reason = r.explainResult(value, &result)
 	if r.reviseReport != nil {
 		r.reviseReport(&report)
@@ -250,8 +254,19 @@ func (r *actionRun) checkReceiptPath() error {
 	return outputfile.CheckDirectory(r.receiptPath)
 }
 
+// hasSavedReceipt reports whether the file is a valid receipt of result already. Another node's can have other signers.
+func (r *actionRun) hasSavedReceipt(result *client.Result) bool {
+	existing, _ := os.ReadFile(r.receiptPath)
+	file, err := verify.DecodeProofFile(existing)
+	if err != nil || file.Receipt == nil || file.GetHeight() != result.Height || file.Receipt.Index != result.Index || file.Receipt.Outcome.Status != result.GetOutcome().Status {
+		return false
+	}
+	anchor, err := verify.NewGenesisAnchor(r.client.GetGenesis(), types.BLSScheme{})
+	return err == nil && verify.CheckProofs(anchor, existing).Result == verify.Valid
+}
+
 func (r *actionRun) writeReceipt(result *client.Result) error {
-	if r.receiptPath == "" || r.isDryRun || !result.HasReceipt() {
+	if r.receiptPath == "" || r.isDryRun || !result.HasReceipt() || r.hasSavedReceipt(result) {
 		return nil
 	}
 	receipt, err := result.BuildReceiptFile()
@@ -271,7 +286,7 @@ func (r *actionRun) printReport(report actionReport) (err error) {
 	} else {
 		status := report.Status
 		switch {
-		case report.IsRepeat && report.Group != nil && status != types.StatusPending.String(): // The group may have ended at a later position.
+		case report.IsRepeat && report.Group != nil && !report.isAtEnd && status != types.StatusPending.String(): // The group may have ended at a later position.
 			status += fmt.Sprintf("; the post is at %d:%d, by an earlier run", report.Position.Height, report.Position.Index)
 		case report.IsRepeat:
 			status += fmt.Sprintf(" at %d:%d, by an earlier run", report.Position.Height, report.Position.Index)

@@ -106,10 +106,12 @@ says whether it has settled, has ended in another way, or has not arrived. --ref
 
 // explainCancellation looks up the reference that a cancellation did not find open, because a desk decides by its end whether to pay again.
 func (r *actionRun) explainCancellation(report *actionReport, firm, reference string) {
-	if report.Status != types.StatusNotFound.String() {
+	isAbsent := report.Status == types.StatusNotFound.String()
+	if !isAbsent && report.Status != types.StatusNotPermitted.String() { // That of a post that has ended recently.
 		return
 	}
 	switch target, err := r.client.GetTransfer(r.command.Context(), firm, reference); {
+	case !isAbsent && (err != nil || target.IsOpen()): // The node's reason stands.
 	case errors.Is(err, client.ErrNotFound):
 		report.Reason = "no instruction that this firm may read has exactly that reference; one that is under way can still arrive, and settle until its deadline"
 	case err != nil:
