@@ -49,6 +49,13 @@ func TestCycleWaitsForItsShortMemberAndSettlesOnce(t *testing.T) {
 	c.expectBalance(getUSD(2), 200)
 }
 
+func TestCycleThatAnOffsetSetFundsSettlesInTheNextBlock(t *testing.T) {
+	c := newSettlementChain(t, 4, func(id types.AccountID) types.Amount { return map[types.AccountID]types.Amount{getUSD(3): 60}[id] })
+	c.commit(c.signMandate(getUSD(1), 100, farDeadline), c.signSmallCycle("cycle", 60))
+	c.expectOutcomes("a:waiting b:waiting | a:settled b:settled", c.signRows(newWaitingRow(3, 1, 160, "a")), c.signRows(newWaitingRow(1, 3, 100, "b")))
+	c.expectOutcomes("| cycle:settled cycle:settled")
+}
+
 func TestMandateBoundsTheCyclesOfADay(t *testing.T) {
 	c := newFundedChain(t, 1000)
 	c.expectOutcomes("none:no_mandate", c.signSmallCycle("none", 60))

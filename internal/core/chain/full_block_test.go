@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -21,17 +22,32 @@ type blockShape struct {
 	amount                          types.Amount
 	// hasUnknownKeys gives each bundle an entry node of its own.
 	hasUnknownKeys bool
+	fields         types.OptionalFields
+	// newAction replaces the rows of a batch, if it is set.
+	newAction func(rows []action.GroupRow) action.Action
 }
 
 func (s *blockShape) newBundle(fixture *chaintest.Fixture, random *rand.Rand) *types.Bundle {
 	const firm = 0
-	batches := make([]*types.Batch, s.bundleBatchCount)
+	batches, options := make([]*types.Batch, s.bundleBatchCount), chaintest.Must(types.NewRowOptions(s.fields))
 	for index := range batches {
 		key := chaintest.GetKey(firm)
 		body := types.BatchBody{Kind: types.TransferBatch, Signers: []types.Signer{{Firm: firm, Key: key.GetPublicKey()}}}
 		for range s.batchRowCount {
 			debit, credit := &fixture.Accounts[random.IntN(len(fixture.Accounts)/benchmarkFirmCount)*benchmarkFirmCount], &fixture.Accounts[random.IntN(len(fixture.Accounts))]
 			body.Transfers = append(body.Transfers, chaintest.NewTransfer(debit.ID, credit.ID, s.amount, fmt.Sprintf("%010x%s", random.Uint64()>>24, s.referenceSuffix)))
+			body.Transfers[len(body.Transfers)-1].Options = options
+		}
+		if !options.IsZero() {
+			body.CheckedHash = fixture.ChainID
+		}
+		if s.newAction != nil {
+			var rows []action.GroupRow
+			for _, row := range body.Transfers {
+				rows = append(rows, action.GroupRow{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset})
+			}
+			reference := body.Transfers[0].Reference
+			body = types.BatchBody{Kind: types.ActionBatch, Signers: body.Signers, ActionReference: reference, Action: chaintest.Must(action.Encode(s.newAction(rows)))}
 		}
 		batches[index] = chaintest.Must(body.Sign(fixture.ChainID, key))
 	}
@@ -41,6 +57,19 @@ func (s *blockShape) newBundle(fixture *chaintest.Fixture, random *rand.Rand) *t
 	entryKey := crypto.NewEd25519PrivateKey(crypto.GenerateSeed())
 	attestation := types.NewAttestation(fixture.ChainID, types.HashBundle(entryKey.GetPublicKey(), batches), firm, chaintest.GetNodeKey(0))
 	return chaintest.Must(types.NewBundle(fixture.ChainID, entryKey, batches, attestation))
+}
+
+// newCycleOfRows returns a cycle with those of rows that repeat no account.
+func newCycleOfRows(rows []action.GroupRow) action.Action {
+	cycle, isListed := &action.PostCycle{Deadline: farDeadline}, map[types.AccountID]bool{}
+	for _, row := range rows {
+		if row.Debit != row.Credit && !isListed[row.Debit] && !isListed[row.Credit] {
+			isListed[row.Debit], isListed[row.Credit] = true, true
+			cycle.Positions = append(cycle.Positions,
+				action.Position{Account: row.Debit, Amount: row.Amount, Asset: row.Asset, IsDebit: true}, action.Position{Account: row.Credit, Amount: row.Amount, Asset: row.Asset})
+		}
+	}
+	return cycle
 }
 
 // newFullBlock adds slices until the next would exceed a default limit.
@@ -75,6 +104,11 @@ func BenchmarkFullBlock(b *testing.B) {
 		{name: "longest", batchRowCount: 1024, bundleBatchCount: 1, referenceSuffix: "ø" + strings.Repeat("\ufdfa", 17), amount: 1},
 		{name: "one-row", batchRowCount: 1, bundleBatchCount: 100, referenceSuffix: strings.Repeat("u", 26), amount: 1},
 		{name: "unknown-keys", batchRowCount: 1, bundleBatchCount: 1, amount: 1, hasUnknownKeys: true},
+		{name: "waiting", batchRowCount: 1024, bundleBatchCount: 1, amount: types.MaxAmount, fields: waitFields},
+		{name: "posts", batchRowCount: types.MaxGroupTransfers, bundleBatchCount: 1, amount: 1, newAction: func(rows []action.GroupRow) action.Action {
+			return &action.PostInstruction{Rows: rows, Deadline: farDeadline, Reserves: true}
+		}},
+		{name: "cycles", batchRowCount: types.MaxLegs / 2, bundleBatchCount: 1, amount: 1, newAction: newCycleOfRows},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			block := shape.newFullBlock(fixture, fixture.NewState().GetView().Context)

@@ -48,9 +48,17 @@ func (h *head) getDeadlineFinder() ledger.DeadlineFinder {
 	return ledger.DeadlineFinder{View: h.view, Directory: h.directory, Instructions: h.instructions}
 }
 
-// FindOpenDeadline returns the earliest deadline of anything that block, all of whose slices were added, can settle or enact, or 0.
-func (e *Execution) FindOpenDeadline(block *types.Block) types.Time {
+// FindOpenDeadline returns a lower bound on the deadlines of what the checked block settles or enacts, or 0 if there is none. It spares a
+// vote the wait for Finish, unless a queued instruction is overdue at wallTime. Then it counts only those that the block does settle.
+func (e *Execution) FindOpenDeadline(block *types.Block, wallTime types.Time) types.Time {
+	view := e.parent.view
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.parent.getDeadlineFinder().FindBlockDeadline(block, e.instructions)
+	deadline := e.instructions.FindDeadlineAfter(ledger.GetHorizon(view, block.Header.Payload.Time))
+	e.mutex.Unlock()
+	if deadline != 0 && deadline+types.Time(view.Parameters.MaxClockDriftMs) < wallTime {
+		if result, err := e.Finish(block); err == nil {
+			deadline = result.update.SettledDeadline
+		}
+	}
+	return ledger.GetEarlierDeadline(deadline, e.parent.getDeadlineFinder().FindSlicesDeadline(block.Slices))
 }

@@ -74,20 +74,30 @@ func TestPayeeCheckAndDeadlineOfARow(t *testing.T) {
 
 // A funded row whose deadline is near must make no block after a stall invalid, and must not settle late.
 func TestWaitingRowSettlesOnlyIfItsDeadlineIsAfterTheHorizon(t *testing.T) {
-	const stallDuration = 60_000
-	for lifetime, expected := range map[types.Time]string{
-		stallDuration: " | row:expired", stallDuration + 1: "", 2*stallDuration - 2000: "", 2*stallDuration - 1999: " | row:settled",
-	} {
+	const stallDuration, horizon = 7000, 7000 + 5000<<2
+	for lifetime, expected := range map[types.Time]string{stallDuration: " | row:expired", stallDuration + 1: "", horizon: "", horizon + 1: " | row:settled"} {
 		c := newFundedChain(t, 0)
 		deadline := c.getTime() + 1000 + lifetime
 		c.expectOutcomes("row:waiting", c.signRows(newRow(getUSD(1), getUSD(2), 5, "row", types.OptionalFields{CanWait: true, Deadline: deadline})))
 		funding, execution := c.signMint("mint", getUSD(1), 5), c.state.BeginBlock()
-		requireEqual(t, "open deadline", execution.FindOpenDeadline(c.newBlock(stallDuration, nil)) == deadline, expected == " | row:settled")
+		requireEqual(t, "open deadline", execution.FindOpenDeadline(c.newBlock(stallDuration, nil), deadline) == deadline, expected == " | row:settled")
+		requireEqual(t, "overdue deadline without the funding", execution.FindOpenDeadline(c.newBlock(stallDuration, nil), farDeadline), 0)
+		funded := c.newBlock(stallDuration, []*types.Batch{funding})
+		execution = c.state.BeginBlock()
+		requireNoError(t, execution.AddSlice(funded.Slices[0]))
+		requireEqual(t, "overdue deadline", execution.FindOpenDeadline(funded, farDeadline) == deadline, expected == " | row:settled")
 		requireEqual(t, "outcomes", describeOutcomes(c.commitAfter(stallDuration, funding)), "mint:settled mint:settled"+expected)
 		if expected == "" {
 			c.expectOutcomes(map[bool]string{true: "| row:settled", false: "| row:expired"}[deadline > c.getTime()+1000])
 		}
 	}
+}
+
+func TestFirstBlockAfterALongStallSettlesNoWaitingRow(t *testing.T) {
+	c := newFundedChain(t, 0)
+	c.commit(c.signRows(newRow(getUSD(1), getUSD(2), 5, "row", types.OptionalFields{CanWait: true, Deadline: types.MaxExactInteger})))
+	requireEqual(t, "outcomes", describeOutcomes(c.commitAfter(3_600_000, c.signMint("mint", getUSD(1), 5))), "mint:settled mint:settled")
+	c.expectOutcomes("| row:settled")
 }
 
 func TestCancellationEndsAWaitingRowOnce(t *testing.T) {

@@ -52,6 +52,15 @@ func (c *closingStep) loadInstruction(sequence uint64) *Instruction {
 	return instruction
 }
 
+// endQueued ends instruction with status, and books its legs if that is types.StatusSettled.
+func (c *closingStep) endQueued(instruction *Instruction, status types.Status) {
+	if status == types.StatusSettled {
+		c.moveAmounts(instruction)
+		c.settledDeadline = GetEarlierDeadline(c.settledDeadline, instruction.GetEffectiveDeadline())
+	}
+	c.endInstruction(instruction, status)
+}
+
 func (c *closingStep) expireInstructions() {
 	for firm := range getIndexedFirms(&c.instructions.deadlines) {
 		for legCount := 0; legCount < c.legBudget; {
@@ -202,10 +211,7 @@ func (r *release) tryHead(head queueHead) {
 		return
 	}
 	status := r.checkSettlement(instruction, r.blockTime)
-	if status == types.StatusSettled {
-		r.moveAmounts(instruction)
-	}
-	r.endInstruction(instruction, status)
+	r.endQueued(instruction, status)
 	for _, debit := range r.buffers.netDebits { // findShortage has listed the accounts.
 		r.updateHead(debit.account)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -15,14 +16,20 @@ func getRowExpiryTime(view *schedule.View) types.Time {
 }
 
 // GetHorizon returns the latest deadline of the instructions that a block with blockTime does not settle. It is blockTime, plus the
-// time by which the height has lasted longer than two intervals. So the longer a height takes, the longer its next
-// proposal may take before a deadline in it is overdue, and deadlines cannot stall the chain.
+// delay by which the height has lasted longer than two intervals, doubled for each clock drift in that delay. So the longer a height takes,
+// the longer its next proposal may take before a deadline in it is overdue, by any clock, and deadlines cannot stall the chain.
 func GetHorizon(view *schedule.View, blockTime types.Time) types.Time {
-	return blockTime + blockTime - min(blockTime, getRowExpiryTime(view))
+	const timeBits = 53
+	delay := blockTime - min(blockTime, getRowExpiryTime(view))
+	doublingCount := uint64(delay) / max(view.Parameters.MaxClockDriftMs, view.Parameters.BlockIntervalMs)
+	if doublingCount+uint64(bits.Len64(uint64(delay))) > timeBits {
+		return types.MaxExactInteger
+	}
+	return blockTime + delay<<doublingCount
 }
 
-// getEarlierDeadline returns the earlier of two deadlines, of which 0 means none.
-func getEarlierDeadline(left, right types.Time) types.Time {
+// GetEarlierDeadline returns the earlier of two deadlines, of which 0 means none.
+func GetEarlierDeadline(left, right types.Time) types.Time {
 	if left == 0 || right == 0 {
 		return max(left, right)
 	}
@@ -41,13 +48,13 @@ func (f DeadlineFinder) FindOpenDeadline(batches []*types.Batch) (earliest types
 	for _, batch := range batches {
 		if batch.Kind == types.ActionBatch {
 			if deadline := f.findActionDeadline(batch.Action); deadline > f.View.Context.ParentTime {
-				earliest = getEarlierDeadline(earliest, deadline)
+				earliest = GetEarlierDeadline(earliest, deadline)
 			}
 			continue
 		}
 		for row := 0; !batch.HasOnlyPlainRows() && row < len(batch.Transfers); row++ {
 			if deadline := batch.Transfers[row].Options.GetFields().Deadline; deadline > getRowExpiryTime(f.View) {
-				earliest = getEarlierDeadline(earliest, deadline)
+				earliest = GetEarlierDeadline(earliest, deadline)
 			}
 		}
 	}
@@ -57,17 +64,17 @@ func (f DeadlineFinder) FindOpenDeadline(batches []*types.Batch) (earliest types
 // FindSlicesDeadline is FindOpenDeadline for the batches of blockSlices.
 func (f DeadlineFinder) FindSlicesDeadline(blockSlices []*types.Slice) (earliest types.Time) {
 	for _, slice := range blockSlices {
-		earliest = getEarlierDeadline(earliest, f.FindOpenDeadline(slice.Batches))
+		earliest = GetEarlierDeadline(earliest, f.FindOpenDeadline(slice.Batches))
 	}
 	return earliest
 }
 
-// FindBlockDeadline returns the earliest deadline of anything that block can settle or enact, or 0. instructions are those after its batches.
-func (f DeadlineFinder) FindBlockDeadline(block *types.Block, instructions *InstructionSet) types.Time {
-	earliest, horizon := f.FindSlicesDeadline(block.Slices), GetHorizon(f.View, block.Header.Payload.Time)
-	for firm := range getIndexedFirms(&instructions.deadlines) {
-		if entry, isFound := instructions.deadlines.findEntry(getFirmKey(firm, uint64(horizon)+1, 0), 0); isFound && entry.key.getFirm() == firm {
-			earliest = getEarlierDeadline(earliest, types.Time(entry.key.getValue()))
+// FindDeadlineAfter returns the earliest deadline after horizon of a queued instruction, or 0. A closing step with that horizon settles
+// none with an earlier one.
+func (s *InstructionSet) FindDeadlineAfter(horizon types.Time) (earliest types.Time) {
+	for firm := range getIndexedFirms(&s.deadlines) {
+		if entry, isFound := s.deadlines.findEntry(getFirmKey(firm, uint64(horizon)+1, 0), 0); isFound && entry.key.getFirm() == firm {
+			earliest = GetEarlierDeadline(earliest, types.Time(entry.key.getValue()))
 		}
 	}
 	return earliest

@@ -22,6 +22,8 @@ type Execution struct {
 	references windowOverlay
 	// instructions is the ledger's own set until editInstructions.
 	instructions *InstructionSet
+	// settledDeadline becomes Update.SettledDeadline.
+	settledDeadline types.Time
 	// outcomeOffset is 0, except in a Replay, whose results have only the effects.
 	outcomeOffset    int
 	hasProtocol1Keys bool
@@ -298,7 +300,8 @@ func (e *Execution) Finish(blockTime types.Time) *Update {
 		e.directory.seal()
 	}
 	update := &Update{
-		Results: e.results, Directory: e.directory, Instructions: e.instructions, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount,
+		Results: e.results, Directory: e.directory, Instructions: e.instructions, SettledDeadline: e.settledDeadline,
+		ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount,
 	}
 	var waitGroup sync.WaitGroup
 	for _, task := range []func(){

@@ -34,7 +34,7 @@ func (u *rowUnit) readRows(draft *Instruction) (conditions rowConditions, reserv
 	for offset := range u.statuses {
 		transfer := &u.batch.Transfers[u.first+offset]
 		fields, firm := transfer.Options.GetFields(), u.batch.GetRowFirm(u.first+offset)
-		conditions = rowConditions{getEarlierDeadline(conditions.deadline, fields.Deadline), conditions.canWait || fields.CanWait, conditions.isNet || fields.IsNet}
+		conditions = rowConditions{GetEarlierDeadline(conditions.deadline, fields.Deadline), conditions.canWait || fields.CanWait, conditions.isNet || fields.IsNet}
 		reservingRows |= uint16(toInteger(fields.Reserves)) << offset
 		draft.Legs = append(draft.Legs, Leg{Transfer: *transfer, Kind: types.TransferOutcome, Firm: firm, DebitFirm: firm, CreditFirm: u.accounts[2*offset+1].firm})
 	}

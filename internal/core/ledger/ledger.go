@@ -171,6 +171,8 @@ type Update struct {
 	Directory *Directory
 	// Instructions are those after the block.
 	Instructions *InstructionSet
+	// SettledDeadline is the earliest deadline of the instructions that the closing step has settled, or 0.
+	SettledDeadline types.Time
 
 	ledger           *Ledger
 	changes          []changedAccount

@@ -76,7 +76,6 @@ func (c *closingStep) offsetInstructions() {
 	o.dropUnauthorized()
 	o.dropDebits(o.dropSmallest)
 	for _, candidate := range o.listSelected() {
-		c.moveAmounts(candidate.instruction)
 		o.endCandidate(candidate, types.StatusSettled)
 	}
 }
@@ -327,7 +326,7 @@ func (o *offsetting) dropUnauthorized() {
 
 // endCandidate also leaves the queues at the candidate's accounts to the next block's release.
 func (o *offsetting) endCandidate(candidate *offsetCandidate, status types.Status) {
-	o.endInstruction(candidate.instruction, status)
+	o.endQueued(candidate.instruction, status)
 	for _, effect := range o.getEffects(candidate) {
 		if o.accounts.resolveAccount(effect.account).mayHaveQueue {
 			o.instructions.uncheckedAccounts = append(o.instructions.uncheckedAccounts, effect.account)

@@ -146,7 +146,7 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
-		entry.check.OpenDeadline = entry.run.execution.FindOpenDeadline(entry.block)
+		entry.check.OpenDeadline = entry.run.execution.FindOpenDeadline(entry.block, a.config.Loop.GetWallTime())
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
 				a.config.Broadcast.Retain(work.view.GetHeight(), hash, held.data)

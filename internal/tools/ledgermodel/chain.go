@@ -89,6 +89,7 @@ type Chain struct {
 	Counts map[string]int
 
 	interval      types.Time
+	clockDrift    types.Time
 	accounts      map[types.AccountID]*account
 	firms         []*firm
 	mandates      map[mandateKey]*mandate
@@ -115,7 +116,8 @@ type account struct {
 func NewChain(genesis *types.Genesis, accounts []types.Account) *Chain {
 	c := &Chain{
 		Uses: map[Key]*Use{}, Counts: map[string]int{}, interval: types.Time(genesis.Parameters.BlockIntervalMs),
-		accounts: map[types.AccountID]*account{}, mandates: map[mandateKey]*mandate{}, batchIDs: map[types.Hash]bool{},
+		clockDrift: types.Time(genesis.Parameters.MaxClockDriftMs),
+		accounts:   map[types.AccountID]*account{}, mandates: map[mandateKey]*mandate{}, batchIDs: map[types.Hash]bool{},
 		foldedUses: map[Key][]types.ReferenceQuery{}, settledTrades: map[tradeKey]bool{},
 		openByKey: map[Key]*instruction{}, openByID: map[action.GroupID]*instruction{},
 	}

@@ -22,7 +22,11 @@ type closingReplay struct {
 func (c *Chain) replayClosingStep() {
 	r := &closingReplay{Chain: c, horizon: c.block.Time}
 	if gap := c.block.Time - c.block.ParentTime; gap > 2*c.interval {
-		r.horizon += gap - 2*c.interval
+		delay := gap - 2*c.interval
+		for doublingCount := delay / max(c.clockDrift, c.interval); doublingCount > 0 && delay <= types.MaxExactInteger; doublingCount-- {
+			delay *= 2
+		}
+		r.horizon += delay
 	}
 	legCount := 0
 	for _, i := range c.open {
