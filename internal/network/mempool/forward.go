@@ -15,6 +15,9 @@ import (
 const (
 	// forwardInterval is the least time between two passes, whose bundles share messages.
 	forwardInterval = 5 * time.Millisecond
+	// All doubtful roots together get doubtfulBytesPerSecond, in bursts of doubtfulBurst.
+	doubtfulBytesPerSecond = 1 << 20
+	doubtfulBurst          = time.Second
 )
 
 // forwarder is the state of the entry role.
@@ -30,7 +33,8 @@ type forwarder struct {
 	// lossTimes holds when a bundle last timed out in each tree.
 	lossTimes [overlay.TreeCount]time.Duration
 	// directBudget limits the copies for proposers while the links are slow.
-	directBudget ratelimit.Bucket
+	directBudget   ratelimit.Bucket
+	doubtfulBudget ratelimit.Bucket
 }
 
 // submissionQueue holds the submitted bundles of one share.
@@ -149,7 +153,7 @@ func (m *Mempool) forwardBundles() {
 	m.forwarder.isScheduled, m.forwarder.nextPassTime = false, m.getNow()+forwardInterval
 	topology := m.config.Overlay.GetTopology()
 	var freeTrees overlay.TreeSet
-	for tree, roots := range topology.Roots {
+	for tree, roots := range topology.PlausibleRoots {
 		if !m.countBusyLinks(roots, transport.Mempool).isBlocked() {
 			freeTrees.Add(overlay.Tree(tree))
 		}
@@ -221,7 +225,7 @@ func (m *Mempool) recordAttempt(sent *entry, tree overlay.Tree, topology *overla
 
 func (m *Mempool) sendToRoots(bundles *[overlay.TreeCount][]broadcast.Bundle, topology *overlay.Topology) {
 	for tree := range overlay.Tree(overlay.TreeCount) {
-		m.sendBundles(tree, bundles[tree], topology.Roots[tree]...)
+		m.sendBundles(tree, bundles[tree], m.selectRoots(topology, tree, bundles[tree])...)
 		if topology.RootTrees.Contains(tree) {
 			for _, bundle := range bundles[tree] {
 				m.pushItem(m.getSource(m.config.Self, entrySource), tree, bundle)
@@ -229,6 +233,24 @@ func (m *Mempool) sendToRoots(bundles *[overlay.TreeCount][]broadcast.Bundle, to
 		}
 	}
 	m.startVerification()
+}
+
+// selectRoots returns the plausible roots of tree, and the doubtful ones for which the budget can pay a copy of bundles. A true
+// root among the others pulls what a slice names.
+func (m *Mempool) selectRoots(topology *overlay.Topology, tree overlay.Tree, bundles []broadcast.Bundle) []transport.PeerID {
+	roots, byteCount := slices.Clip(topology.PlausibleRoots[tree]), 0
+	for _, bundle := range bundles {
+		byteCount += len(bundle.Bytes)
+	}
+	// Each further root needs a fuller budget, so that the first ones get every bundle.
+	for index, root := range topology.DoubtfulRoots[tree] {
+		if m.config.Broadcast.AreLinksSlow() ||
+			!m.forwarder.doubtfulBudget.TrySpend(m.getNow(), ratelimit.GetCost(byteCount, doubtfulBytesPerSecond), doubtfulBurst/time.Duration(index+1)) {
+			break
+		}
+		roots = append(roots, root)
+	}
+	return roots
 }
 
 func (m *Mempool) sendBundles(tree overlay.Tree, bundles []broadcast.Bundle, peers ...transport.PeerID) {

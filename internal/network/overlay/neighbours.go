@@ -58,14 +58,19 @@ func (o *Overlay) getRanked(tree Tree, rank int) (int, *peer) {
 	return index, o.validators[index]
 }
 
-func (o *Overlay) getSiteRoundTrip() time.Duration {
-	var roundTrips []time.Duration
+// listRoundTrips returns those to the linked validators, in ascending order.
+func (o *Overlay) listRoundTrips() (roundTrips []time.Duration) {
 	for rank := range o.ranking {
 		if _, validator := o.getRanked(0, rank); validator.isConnected {
 			roundTrips = append(roundTrips, validator.roundTrip)
 		}
 	}
 	slices.Sort(roundTrips)
+	return roundTrips
+}
+
+func (o *Overlay) getSiteRoundTrip() time.Duration {
+	roundTrips := o.listRoundTrips()
 	if neighbourCount := len(roundTrips) / maxSiteCount; neighbourCount > 0 {
 		// The margin keeps the noise of one distant site from splitting it.
 		return max(minSiteRoundTrip, roundTrips[neighbourCount-1]*5/4)

@@ -59,6 +59,8 @@ type Topology struct {
 	Children    [TreeCount][]transport.PeerID
 	// Roots holds the other nodes that are roots.
 	Roots [TreeCount][]transport.PeerID
+	// PlausibleRoots and DoubtfulRoots divide Roots, and keep their order by rank.
+	PlausibleRoots, DoubtfulRoots [TreeCount][]transport.PeerID
 	// IncompleteTrees holds the trees whose Roots probably lack one.
 	IncompleteTrees TreeSet
 	// IsLagging says that this node has asked its site for no children but those that lag too.
@@ -234,8 +236,10 @@ func (o *Overlay) updateTopology() {
 	}
 	o.forgetUnlinkedPeers(now)
 	previous, next := o.GetTopology(), &Topology{SiteRoundTrip: o.getSiteRoundTrip(), IsLagging: now < o.lagEndTime}
+	classes := o.listDistanceClasses(next.SiteRoundTrip)
 	for tree := range Tree(TreeCount) {
 		o.selectNeighbours(next, tree, now)
+		next.PlausibleRoots[tree], next.DoubtfulRoots[tree] = o.splitRoots(next.Roots[tree], classes)
 		if next.ParentTimes[tree] = previous.ParentTimes[tree]; next.Parents[tree] != previous.Parents[tree] {
 			next.ParentTimes[tree] = now
 			o.counters.parentChanges.Add(1)
