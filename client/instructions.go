@@ -55,7 +55,8 @@ type InstructionQuery struct {
 
 // Instruction is a list of legs that settle all or none, as of Height or a later one.
 type Instruction struct {
-	// ID is what an action.ApproveGroup names. It is checked against Legs, except in a member's part of a cycle.
+	// ID is what an action.ApproveGroup names. It is checked against Legs. It is zero if Legs is incomplete,
+	// and for a row or group that can need no approval.
 	ID   action.GroupID
 	Kind string
 	// Firm has submitted the instruction with Reference, and Position is that of its first outcome.
@@ -68,7 +69,7 @@ type Instruction struct {
 	EndPosition types.Position
 	// Deadline is the submitter's. EffectiveDeadline is the earlier one of a matched trade.
 	Deadline, EffectiveDeadline time.Time
-	// Legs has only the client's own of the LegCount positions of another firm's cycle.
+	// Legs has only the client's own of the LegCount legs if it is a mere payee, or a member of a cycle.
 	Legs         []Leg
 	LegCount     int
 	MissingFirms []string
@@ -147,8 +148,11 @@ func (c *Client) parseInstruction(message *zuvarov1.Instruction, height types.He
 	instruction.Legs, legErr = parseMessages(message.GetLegs(), parseLeg)
 	instruction.OtherLegs, otherErr = parseMessages(message.GetOtherLegs(), parseLeg)
 	instruction.Shortfalls, shortfallErr = parseMessages(message.GetShortfalls(), parseShortfall)
-	err := cmp.Or(legErr, otherErr, shortfallErr, instruction.ID.UnmarshalText([]byte(message.GetId())))
-	if name, _ := c.resolveFirmName(instruction.ID.GetPoster(), instruction.Firm); err == nil && (name != instruction.Firm || !instruction.hasValidID()) {
+	id, idErr := parseOptionalHash(message.GetId())
+	instruction.ID = action.GroupID(id)
+	err, needsID := cmp.Or(legErr, otherErr, shortfallErr, idErr), !id.IsZero() ||
+		(instruction.Kind != KindRow && instruction.Kind != KindGroup && len(instruction.Legs) == instruction.LegCount)
+	if name, _ := c.resolveFirmName(instruction.ID.GetPoster(), instruction.Firm); err == nil && needsID && (name != instruction.Firm || !instruction.hasValidID()) {
 		err = errors.New("its content has another id")
 	}
 	if err != nil {
@@ -157,10 +161,9 @@ func (c *Client) parseInstruction(message *zuvarov1.Instruction, height types.He
 	return instruction, nil
 }
 
-// hasValidID reports whether an approval of ID approves exactly what is listed. Nobody approves another firm's cycle.
+// hasValidID reports whether an approval of ID approves exactly what is listed.
 func (i *Instruction) hasValidID() bool {
-	return (i.Kind == KindCycle && len(i.Legs) < i.LegCount) ||
-		i.ID == action.GetInstructionID(i.ID.GetPoster(), i.Reference, i.listRows(), types.Time(i.Deadline.UnixMilli()), i.TradeID)
+	return i.ID == action.GetInstructionID(i.ID.GetPoster(), i.Reference, i.listRows(), types.Time(i.Deadline.UnixMilli()), i.TradeID)
 }
 
 func (i *Instruction) listRows() []action.GroupRow {

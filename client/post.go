@@ -98,6 +98,9 @@ func (r *row) findDifferingField(expected *types.Outcome, first *Result) string 
 		return ""
 	case field == "reference" && r.post != nil && r.post.tradeID != "" &&
 		further[len(further)-1].GetReferenceQuery().IsUsedInBlock(first.GetOutcome(), first.getContext()):
+		if first.GetOutcome().Kind != types.ReferenceOutcome {
+			return "trade_reference"
+		}
 		return "trade_id"
 	}
 	return field

@@ -115,13 +115,18 @@ func (c *Client) newResult(outcomes *verify.OutcomeRange, offset int) Result {
 type ConflictError struct {
 	Reference string
 	// Field is the first that differs: reference, kind, action, debit_account, credit_account, amount, asset or group.
-	// It is trade_id if the firm has posted the same trade under another reference.
+	// It is trade_id if the firm has posted the same trade under another reference, and trade_reference if something
+	// that is no trade has the reference of types.GetTradeReference.
 	Field string
 	// First is the verified result of the reference's first use, or of its end if it has one.
 	First Result
 }
 
 func (e *ConflictError) Error() string {
+	if first := e.First.GetOutcome(); first != nil && e.Field == "trade_reference" {
+		return fmt.Sprintf("the trade of reference %q is not posted and has not settled: its trade id needs the reference %q, "+
+			"which another payment or action has used at height %d, index %d; choose another trade id", e.Reference, first.GetReference(), e.First.Height, e.First.Index)
+	}
 	if e.Field == "trade_id" {
 		return fmt.Sprintf("the trade id of reference %q is already used with that counterparty, at height %d, index %d; that use has the status %s",
 			e.Reference, e.First.Height, e.First.Index, e.First.Status)

@@ -92,6 +92,7 @@ func TestInstructionsOnRealNodes(t *testing.T) {
 	c.requireStatement(f.client, 0, openingBalance)
 	c.requireStatuses("settled withdrawn", chaintest.Must(f.client.GetTransfer(t.Context(), getFirmName(0), "funded")), chaintest.Must(f.client.GetTransfer(t.Context(), getFirmName(0), "cancelled")))
 
+	c.checkInstructionIDs(firms[2])
 	c.requireStatuses("waiting", c.settleRow(firms[0], newWaitingRow(0, "open", 9000)))
 	for _, read := range listInstructionReads() {
 		c.startLyingFirm(c.loadFirmConfig().Keys[0], read).runLies(t, firms[0], nil)
@@ -177,6 +178,10 @@ func (c *cluster) checkTrades(firms []*client.Client) {
 		}
 	}
 	requireConflict(c.t, c.executeAction(buyer, 0, "buy-equal", newSide(1, "equal", 99)), client.StatusSettled)
+	ownTransfer := newRow(0, types.GetTradeReference(1, "taken"))
+	ownTransfer.Transfer.Credit = 0
+	c.requireStatuses("settled", c.settleRow(buyer, ownTransfer))
+	c.requireContains(fmt.Sprint(c.executeAction(buyer, 0, "buy-taken", newSide(1, "taken", 100)).Err), "has not settled")
 	c.requireStatement(buyer, 0, openingBalance)
 }
 
@@ -201,6 +206,18 @@ func (c *cluster) checkCycle(firms []*client.Client) {
 	c.requireStatement(firms[1], 1, 0)
 	topUp.Transfer.Reference, topUp.Transfer.Amount = "refund", openingBalance
 	c.requireStatuses("settled", c.settleRow(firms[2], topUp))
+}
+
+// checkInstructionIDs requires an id only of a row whose firm has a threshold.
+func (c *cluster) checkInstructionIDs(payer *client.Client) {
+	c.requireStatuses("waiting", c.settleRow(payer, newWaitingRow(2, "unfunded", 9000)))
+	c.requireStatuses("settled", c.executeAction(payer, 2, "threshold", &action.SetApprovalThreshold{Amount: 5, Asset: usd}))
+	c.requireStatuses("waiting", c.settleRow(payer, newWaitingRow(2, "unapproved", 6)))
+	listed := chaintest.Must(collectItems(payer.ListInstructions(c.t.Context(), client.InstructionQuery{})))
+	if len(listed) != 2 || listed[0].ID != (action.GroupID{}) || listed[1].Stage != client.StageUnapproved {
+		c.t.Fatalf("the instructions are %+v, expected one without an id and an unapproved one", listed)
+	}
+	c.requireStatuses("withdrawn", c.executeAction(payer, 2, "withdrawal", &action.WithdrawGroup{Group: listed[1].ID}))
 }
 
 // listInstructionReads returns the reads of firm 0 that concern instructions.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
@@ -146,7 +147,7 @@ func (c *submission) attachOutcome(batch *submittedBatch, use *firstUse, outcome
 		(outcome.Status == types.StatusSettled && c.ownsAccountOf(c.caller, outcome.Outcome)) {
 		use.outcome = outcome
 		c.addReceiptBlock(batch, block)
-	} else if use.differingField != "trade_id" {
+	} else if !strings.HasPrefix(use.differingField, "trade_") {
 		use.differingField = ""
 	}
 }
@@ -159,6 +160,9 @@ func (b *submittedBatch) findDifferingField(row int, block *history.Block, first
 	case field == "group" && b.Kind == types.TransferBatch, field == "action" && action.HaveSameContent(b.Action, findPayload(block, first.position.Index)):
 		return ""
 	case field == "reference" && isTrade && (types.ReferenceQuery{Reference: tradeReference, Terms: types.ActionTerms}).IsUsedBy(&first.Outcome):
+		if first.Kind != types.ReferenceOutcome {
+			return "trade_reference"
+		}
 		return "trade_id"
 	}
 	return field

@@ -124,11 +124,19 @@ func (s *service) convertReports(ctx context.Context, caller *caller, reports []
 }
 
 func (s *service) convertReport(caller *caller, report *ledger.InstructionReport) *zuvarov1.Instruction {
+	legs := caller.selectLegs(report.Instruction)
+	isWhole := len(legs) == len(report.Legs)
 	message := &zuvarov1.Instruction{
-		Id: report.GetID().String(), Kind: report.Kind.String(), Firm: s.getFirmName(report.Firm), Reference: report.Reference,
+		Kind: report.Kind.String(), Firm: s.getFirmName(report.Firm), Reference: report.Reference,
 		Stage: report.Stage.String(), Status: types.StatusWaiting.String(), DeadlineMs: int64(report.Deadline), EffectiveDeadlineMs: int64(report.GetEffectiveDeadline()),
-		Legs: s.convertLegs(caller, report.Instruction), LegCount: uint32(len(report.Legs)), Shortfalls: s.convertShortfalls(caller, report),
+		Legs: s.convertLegs(legs, report.IsOpen()), LegCount: uint32(len(report.Legs)), Shortfalls: s.convertShortfalls(caller, report, legs),
 		TradeId: report.TradeID, DifferingField: report.DifferingField,
+	}
+	// The id is a hash of all legs, and the reference of a group is that of its first row.
+	if isWhole && report.HasID() {
+		message.Id = report.GetID().String()
+	} else if !isWhole && len(legs) > 0 {
+		message.Firm, message.Reference = s.getFirmName(legs[0].Firm), legs[0].Reference
 	}
 	if !report.IsOpen() {
 		message.Status = report.EndStatus.String()
@@ -142,47 +150,56 @@ func (s *service) convertReport(caller *caller, report *ledger.InstructionReport
 		message.EndPosition = convertPosition(report.End)
 	}
 	for _, firm := range report.MissingFirms {
-		message.MissingFirms = append(message.MissingFirms, s.getFirmName(firm))
+		if isWhole || slices.ContainsFunc(legs, func(leg ledger.Leg) bool { return leg.Firm == firm || leg.DebitFirm == firm }) {
+			message.MissingFirms = append(message.MissingFirms, s.getFirmName(firm))
+		}
 	}
 	if report.Kind == ledger.TradeInstruction {
 		message.Counterparty = s.getFirmName(report.Counterparty)
 	}
 	if other := report.OtherSide; other != nil {
-		message.OtherReference, message.OtherLegs = other.Reference, s.convertLegs(caller, other)
+		message.OtherReference, message.OtherLegs = other.Reference, s.convertLegs(other.Legs, true)
 	} else if report.Match != nil {
 		message.OtherReference = report.Match.Reference
 	}
 	return message
 }
 
-// convertLegs gives a member of a cycle only its own.
-func (s *service) convertLegs(caller *caller, instruction *ledger.Instruction) (messages []*zuvarov1.Leg) {
-	readsAll := instruction.Kind != ledger.CycleInstruction || caller.canReadReferences(instruction.Firm)
-	for index := range instruction.Legs {
-		leg := &instruction.Legs[index]
-		if !readsAll && !caller.canReadLeg(leg) {
-			continue
-		}
+// selectLegs returns all legs to a party that authorizes the whole instruction. A mere payee, and a member of a cycle, get only their own.
+func (c *caller) selectLegs(instruction *ledger.Instruction) []ledger.Leg {
+	earlierErr := c.neededKeyErr.Load()
+	isDebited := func(leg ledger.Leg) bool { return c.canReadReferences(leg.DebitFirm) }
+	if instruction.Kind == ledger.PostedGroupInstruction || instruction.Kind == ledger.TradeInstruction || c.canReadReferences(instruction.Firm) ||
+		(instruction.Kind != ledger.CycleInstruction && slices.ContainsFunc(instruction.Legs, isDebited)) {
+		c.neededKeyErr.Store(earlierErr)
+		return instruction.Legs
+	}
+	return slices.DeleteFunc(slices.Clone(instruction.Legs), func(leg ledger.Leg) bool { return !c.canReadLeg(&leg) })
+}
+
+func (s *service) convertLegs(legs []ledger.Leg, isOpen bool) []*zuvarov1.Leg {
+	messages := make([]*zuvarov1.Leg, len(legs))
+	for index := range legs {
+		leg := &legs[index]
 		fields := leg.Options.GetFields()
-		message := &zuvarov1.Leg{
+		messages[index] = &zuvarov1.Leg{
 			DebitAccount: uint64(leg.Debit), CreditAccount: uint64(leg.Credit), AmountDecimal: leg.Asset.FormatAmount(leg.Amount), AmountMinorUnits: uint64(leg.Amount),
-			Asset: leg.Asset.GetCode(), Decimals: uint32(leg.Asset.GetDecimals()), Reference: leg.Reference, IsReserved: leg.IsReserved && instruction.IsOpen(),
+			Asset: leg.Asset.GetCode(), Decimals: uint32(leg.Asset.GetDecimals()), Reference: leg.Reference, IsReserved: leg.IsReserved && isOpen,
 			EndToEndId: fields.EndToEndID, MessageHash: formatOptionalHash(fields.MessageHash),
 		}
 		if leg.HasDebit() {
-			message.DebitFirm = s.getFirmName(leg.DebitFirm)
+			messages[index].DebitFirm = s.getFirmName(leg.DebitFirm)
 		}
 		if leg.HasCredit() {
-			message.CreditFirm = s.getFirmName(leg.CreditFirm)
+			messages[index].CreditFirm = s.getFirmName(leg.CreditFirm)
 		}
-		messages = append(messages, message)
 	}
 	return messages
 }
 
-// convertShortfalls names another firm's short account only once that firm has authorized the debit. Otherwise
+// convertShortfalls names another firm's short account only if one of legs debits it, and that firm has authorized the debit. Otherwise
 // posts that nobody approves would measure any balance.
-func (s *service) convertShortfalls(caller *caller, report *ledger.InstructionReport) (messages []*zuvarov1.Shortfall) {
+func (s *service) convertShortfalls(caller *caller, report *ledger.InstructionReport, legs []ledger.Leg) (messages []*zuvarov1.Shortfall) {
 	isCycle := report.Kind == ledger.CycleInstruction
 	for _, shortfall := range report.Shortfalls {
 		message := &zuvarov1.Shortfall{
@@ -190,7 +207,7 @@ func (s *service) convertShortfalls(caller *caller, report *ledger.InstructionRe
 		}
 		if (isCycle && shortfall.Firm != report.Firm && caller.canReadReferences(report.Firm)) || caller.canReadAccounts(shortfall.Firm) {
 			message.AmountDecimal, message.AmountMinorUnits = shortfall.Asset.FormatAmount(shortfall.Amount), uint64(shortfall.Amount)
-		} else if isCycle || report.Stage != ledger.StageQueued {
+		} else if isCycle || report.Stage != ledger.StageQueued || !slices.ContainsFunc(legs, func(leg ledger.Leg) bool { return leg.Debit == shortfall.Account }) {
 			continue
 		}
 		messages = append(messages, message)

@@ -225,3 +225,20 @@ func TestEndAndPayloadAreReadFromAPartOfAnOldBlock(t *testing.T) {
 		t.Errorf("payloads = %x, expected %x at index 2000", payloads, posting.Action)
 	}
 }
+
+func TestMerePayeeListsOnlyItsOwnLegs(t *testing.T) {
+	node := startTestNode(t)
+	rows := []types.Transfer{newRowWithFields(0, 2, 9000, "first", waitFields), newRowWithFields(4, 1, 1, "second", waitFields)}
+	hash, _ := node.dependencies.State.FindCheckedHash(0)
+	group := node.SignBody(types.BatchBody{Kind: types.GroupBatch, CheckedHash: hash, Transfers: rows, RowSigners: []uint8{0, 0}}, chaintest.GetSigners(0)...)
+	node.commitBatches(group, node.signAction(0, "post", &action.PostInstruction{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{
+		{Debit: 3, Credit: 2, Amount: 9000, Asset: chaintest.USD}, {Debit: 0, Credit: 1, Amount: 1, Asset: chaintest.USD},
+	}}))
+	for firm, expected := range map[types.FirmID]string{1: "[[second 1 false [] 0] [post 1 false [] 0]]", 3: "[[post 2 true [firm03] 1]]"} {
+		var listed [][]any
+		for _, instruction := range node.listInstructions(firm, &zuvarov1.ListInstructionsRequest{Firm: chaintest.GetFirmName(firm)}) {
+			listed = append(listed, []any{instruction.Reference, len(instruction.Legs), instruction.Id != "", instruction.MissingFirms, len(instruction.Shortfalls)})
+		}
+		expectText(t, fmt.Sprint("reference, legs, id, missing firms and shortfalls for firm ", firm), listed, expected)
+	}
+}

@@ -26,11 +26,11 @@ const (
 type Instruction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In hexadecimal. An approval names it. It covers the firm, the reference, the legs, the deadline and the trade id.
-	// A row or group that has never lacked an approval is found and cancelled only by its reference.
+	// It is empty if legs is incomplete, and for a row or group that can need no approval, because no signing firm has a threshold.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// "row", "group", "posted_group", "post", "trade" or "cycle".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// The submitter, and its reference.
+	// The submitter, and its reference. For a group, those of the first element of legs.
 	Firm      string `protobuf:"bytes,3,opt,name=firm,proto3" json:"firm,omitempty"`
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The first outcome.
@@ -41,7 +41,7 @@ type Instruction struct {
 	Status string `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
 	// The submitter's deadline, in Unix milliseconds.
 	DeadlineMs int64 `protobuf:"varint,8,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	// In order. A member of a cycle gets only its own.
+	// In order. A mere payee, and a member of a cycle, get only their own.
 	Legs     []*Leg `protobuf:"bytes,9,rep,name=legs,proto3" json:"legs,omitempty"`
 	LegCount uint32 `protobuf:"varint,10,opt,name=leg_count,json=legCount,proto3" json:"leg_count,omitempty"`
 	// The firms whose approval is missing.
