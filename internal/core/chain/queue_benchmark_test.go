@@ -103,10 +103,10 @@ func BenchmarkQueues(b *testing.B) {
 	}
 	for _, scenario := range scenarios {
 		b.Run(scenario.name, func(b *testing.B) {
-			l, block := newQueueLoad(b), 0
+			l, block, rowBytes := newQueueLoad(b), 0, 0.0
 			if heapBefore := getLiveHeapMB(); scenario.fullQueueCount > 0 {
 				l.fillQueues(scenario.fullQueueCount, l.getTime()+scenario.lifetime)
-				b.ReportMetric((getLiveHeapMB()-heapBefore)*10/float64(scenario.fullQueueCount), "B/row")
+				rowBytes = (getLiveHeapMB() - heapBefore) * 10 / float64(scenario.fullQueueCount)
 			}
 			for ; block < 10; block++ {
 				chaintest.CommitBlock(l.state, l.newUnsignedBlock(scenario.drawBatches(l, block)))
@@ -128,6 +128,7 @@ func BenchmarkQueues(b *testing.B) {
 			slices.Sort(sliceTimes)
 			slices.Sort(finishTimes)
 			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(rowBytes, "B/row")
 			b.ReportMetric(float64(endCount)/float64(b.N), "ends/block")
 			b.ReportMetric(sliceTimes[b.N/2].Seconds()*1000, "slices-median-ms")
 			b.ReportMetric(finishTimes[b.N/2].Seconds()*1000, "finish-median-ms")

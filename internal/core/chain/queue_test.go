@@ -239,6 +239,25 @@ func TestReleaseBeyondTheBudgetContinuesInTheNextBlocksAlsoAfterARestart(t *test
 	requireEqual(t, "settled rows of each block", fmt.Sprint(counts), "[12289 7712]")
 }
 
+func TestFirmsThatExhaustTheBlockBudgetLeaveEachOtherFirmItsShare(t *testing.T) {
+	const firmCount, share = 8, 32_768 / 8
+	c := newSettlementChain(t, firmCount, func(types.AccountID) types.Amount { return 0 })
+	c.isUnchecked = true
+	fields := types.OptionalFields{CanWait: true, Deadline: c.getTime() + 4000}
+	var batches []*types.Batch
+	for firm := range types.FirmID(firmCount) {
+		batches = append(batches, c.signManyRows(8200, func(reference string) types.Transfer {
+			return newRow(getUSD(firm), getUSD((firm+1)%firmCount), 100_000<<firm+1, reference, fields)
+		})...)
+	}
+	c.commit(batches...)
+	var counts [firmCount]int
+	for _, outcome := range c.commitAfter(3000).Results.GetResolutions() {
+		counts[outcome.Firm]++
+	}
+	requireEqual(t, "expiries by firm", counts, [firmCount]int{2 * share, 2 * share, 2 * share, 2 * share, share, share, share, share})
+}
+
 func TestListOfInstructionsHasPagesForEachParty(t *testing.T) {
 	c := newConsortiumOfProtocol(t, types.Protocol3)
 	c.postGroup(0, newExchange(types.MaxExactInteger))

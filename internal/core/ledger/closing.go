@@ -8,20 +8,40 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// In each phase of the closing step, a firm gets an equal share of blockLegBudget, within these bounds. What another firm
-// does cannot use that share. journal/instructions.md has the time that they allow.
+// The budgets of each phase of the closing step. journal/instructions.md has the time that they allow.
 const (
-	blockLegBudget   = 131_072
-	minFirmLegBudget = 256
+	blockLegBudget = 32_768
+	// A firm's equal share of blockLegBudget is within these bounds.
+	minFirmLegBudget = 32
 	maxFirmLegBudget = 8192
 )
+
+// legBudget counts the legs of one phase. No other firm can use a firm's share. Beyond it, a firm may use what the others have left.
+type legBudget struct {
+	share, totalCount int
+	// firmCounts is indexed by types.FirmID.
+	firmCounts []int
+}
+
+// canStart reports whether the phase may start another instruction for firm.
+func (b *legBudget) canStart(firm types.FirmID) bool {
+	return b.firmCounts[firm] < b.share || (b.firmCounts[firm] < maxFirmLegBudget && b.totalCount < blockLegBudget)
+}
+
+func (b *legBudget) chargeLegs(firm types.FirmID, count int) {
+	b.firmCounts[firm], b.totalCount = b.firmCounts[firm]+count, b.totalCount+count
+}
 
 // closingStep expires and settles open instructions after the block's batches.
 type closingStep struct {
 	*Execution
 	blockTime, horizon types.Time
-	// legBudget is the number of legs from which a phase starts nothing further for a firm.
-	legBudget int
+	// firmShare is legBudget.share.
+	firmShare int
+}
+
+func (c *closingStep) newBudget() *legBudget {
+	return &legBudget{share: c.firmShare, firmCounts: make([]int, len(c.directory.Firms))}
 }
 
 func (e *Execution) closeBlock(blockTime types.Time) {
@@ -62,14 +82,15 @@ func (c *closingStep) endQueued(instruction *Instruction, status types.Status) {
 }
 
 func (c *closingStep) expireInstructions() {
+	budget := c.newBudget()
 	for firm := range getIndexedFirms(&c.instructions.deadlines) {
-		for legCount := 0; legCount < c.legBudget; {
+		for budget.canStart(firm) {
 			entry, isFound := c.instructions.deadlines.findEntry(getFirmKey(firm, 0, 0), math.MaxUint64)
 			if !isFound || entry.key.getFirm() != firm || types.Time(entry.key.getValue()) > c.blockTime {
 				break
 			}
 			instruction := c.loadInstruction(entry.key.getSequence())
-			legCount += len(instruction.Legs)
+			budget.chargeLegs(firm, len(instruction.Legs))
 			c.endInstruction(instruction, types.StatusExpired)
 		}
 	}
@@ -102,8 +123,8 @@ type release struct {
 	// headSequences has the current head of each account that has one. An element of heads that differs is outdated.
 	headSequences map[types.AccountID]uint64
 	// deferred holds the instructions that cannot settle in this block, and are out of the queues until the phase ends.
-	deferred  []*Instruction
-	legCounts []int
+	deferred []*Instruction
+	budget   *legBudget
 }
 
 // releaseInstructions repeatedly settles the oldest funded instruction. It finds that without a scan, because every funded one has
@@ -114,7 +135,7 @@ func (c *closingStep) releaseInstructions() {
 	if set.uncheckedAccounts = nil; set.queues.isEmpty() {
 		return
 	}
-	r := &release{closingStep: c, headSequences: map[types.AccountID]uint64{}, legCounts: make([]int, len(c.directory.Firms))}
+	r := &release{closingStep: c, headSequences: map[types.AccountID]uint64{}, budget: c.newBudget()}
 	for index := range c.accounts.slots {
 		if account := &c.accounts.slots[index]; account.mayHaveQueue && account.state == overlayModified {
 			unchecked = append(unchecked, account.id)
@@ -188,7 +209,7 @@ func (r *release) updateHead(id types.AccountID) {
 // tryHead ends the instruction of head, or moves it to an account that lacks its need, or leaves it to a later block.
 func (r *release) tryHead(head queueHead) {
 	set, accountFirm := r.instructions, r.accounts.resolveAccount(head.account).firm
-	if r.legCounts[accountFirm] >= r.legBudget {
+	if !r.budget.canStart(accountFirm) {
 		set.uncheckedAccounts = append(set.uncheckedAccounts, head.account)
 		return
 	}
@@ -196,14 +217,14 @@ func (r *release) tryHead(head queueHead) {
 	if instruction.Kind == CycleInstruction {
 		chargedFirm = instruction.Firm
 	}
-	if instruction.GetEffectiveDeadline() <= r.horizon || r.legCounts[chargedFirm] >= r.legBudget {
-		r.legCounts[accountFirm]++
+	if instruction.GetEffectiveDeadline() <= r.horizon || !r.budget.canStart(chargedFirm) {
+		r.budget.chargeLegs(accountFirm, 1)
 		r.deferred = append(r.deferred, instruction)
 		set.queues.deleteKey(set.editor, instruction.getQueueKey())
 		r.updateHead(head.account)
 		return
 	}
-	r.legCounts[chargedFirm] += len(instruction.Legs)
+	r.budget.chargeLegs(chargedFirm, len(instruction.Legs))
 	if shortage := r.findShortage(instruction); shortage.isQueued {
 		set.moveInQueues(instruction, shortage)
 		r.accounts.getAccount(instruction.Legs[shortage.leg].Debit).mayHaveQueue = true

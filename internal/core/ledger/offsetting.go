@@ -11,6 +11,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// maxFirmCandidateLegs bounds a firm's share of the candidates. The cost of dropSmallest can grow with its square.
+const maxFirmCandidateLegs = 4096
+
 // offsetting selects a set of queued instructions whose joint net effect fits. It starts from all candidates, and drops debits of
 // short accounts until none is left. journal/offsetting.md compares the rules for what to drop.
 type offsetting struct {
@@ -90,7 +93,7 @@ func (o *offsetting) release() {
 // addFirmCandidates takes the firm's share from the queues of its accounts, starting at its cursor, and advances that by a
 // pseudorandom part of the share. With equal steps, two rows in two long queues might never be candidates in the same block.
 func (o *offsetting) addFirmCandidates(firm types.FirmID) {
-	state, maxLegCount := o.instructions.editFirm(firm), o.legBudget/2
+	state, maxLegCount := o.instructions.editFirm(firm), min(o.firmShare, maxFirmCandidateLegs)
 	o.entries = o.entries[:0]
 	start, cursor := getFirmKey(firm, 0, 0), state.offsetCursor
 	if cursor.isLess(start) {
