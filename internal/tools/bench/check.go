@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -31,11 +32,17 @@ func Check(workloadDirectory, outputDirectory string, assets []types.Asset) (row
 	if err != nil {
 		return 0, 0, err
 	}
-	return len(w.rows), len(w.accounts), checkRun(w, results, opening, final)
+	var ends []result
+	if w.waitCount > 0 {
+		if ends, err = readEnds(filepath.Join(outputDirectory, EndsFileName), len(w.rows)); err != nil {
+			return 0, 0, err
+		}
+	}
+	return len(w.rows), len(w.accounts), checkRun(w, results, ends, opening, final)
 }
 
 // checkRun returns the first disagreement with the model. A nil opening selects the workload's balances.
-func checkRun(w *workload, results []result, opening, final []types.Amount) error {
+func checkRun(w *workload, results, ends []result, opening, final []types.Amount) error {
 	starts, err := sortByPosition(w, results)
 	if err != nil {
 		return err
@@ -47,19 +54,33 @@ func checkRun(w *workload, results []result, opening, final []types.Amount) erro
 		}
 		model[uint64(account.ID)] = ledgermodel.Account{Asset: account.Asset.GetCode(), Balance: uint64(account.Balance)}
 	}
+	queue, err := newModelQueue(w, model, results, ends)
+	if err != nil {
+		return err
+	}
 	var group []ledgermodel.Transfer
 	for _, first := range starts {
+		if err := queue.settleEndsBelow(results[first].height); err != nil {
+			return err
+		}
+		if w.rows[first].canWait {
+			if err := queue.executeRow(first, &results[first]); err != nil {
+				return err
+			}
+			continue
+		}
 		group = group[:0]
-		for _, r := range w.rows[first:w.getGroupEnd(first)] {
-			group = append(group, ledgermodel.Transfer{
-				Debit: uint64(r.debit), Credit: uint64(r.credit), Amount: uint64(r.amount), Asset: w.assets[r.assetIndex].GetCode(),
-			})
+		for index, end := first, w.getGroupEnd(first); index < end; index++ {
+			group = append(group, w.getModelTransfer(index))
 		}
 		for offset, expected := range model.Execute(group) {
 			if actual := results[first+offset].getStatus(); actual != expected {
 				return fmt.Errorf("row %d has status %s, but the model gives %s", first+offset+1, actual, expected)
 			}
 		}
+	}
+	if err := queue.settleEndsBelow(math.MaxUint64); err != nil {
+		return err
 	}
 	for index, account := range w.accounts {
 		if expected := types.Amount(model[uint64(account.ID)].Balance); final[index] != expected {
@@ -68,6 +89,11 @@ func checkRun(w *workload, results []result, opening, final []types.Amount) erro
 		}
 	}
 	return nil
+}
+
+func (w *workload) getModelTransfer(index int) ledgermodel.Transfer {
+	r := &w.rows[index]
+	return ledgermodel.Transfer{Debit: uint64(r.debit), Credit: uint64(r.credit), Amount: uint64(r.amount), Asset: w.assets[r.assetIndex].GetCode()}
 }
 
 // sortByPosition returns the first rows of the executed groups and transfers in execution order. It checks

@@ -31,12 +31,14 @@ const (
 const (
 	maxGeneratedAccountCount = 100_000_000
 	maxGeneratedDuration     = 24 * time.Hour
+	// unknownAccountCount account indexes after the population's are left unused, for rows that fail.
+	unknownAccountCount = 1000
 	// overdraftAmount exceeds every balance that a generated workload can reach.
 	overdraftAmount = 1e17
 )
 
 // GenerateOptions describes a workload. The validators and accounts depend only on Seed, ValidatorCount
-// and AccountCount, so workloads that differ in the rest can run on one devnet.
+// and AccountCount, so workloads that differ in the rest can run on one devnet. A WaitShare only adds accounts.
 type GenerateOptions struct {
 	ValidatorCount int
 	AccountCount   int
@@ -48,6 +50,8 @@ type GenerateOptions struct {
 	GroupShare float64
 	// FailureShare is the share of rows that are made to fail.
 	FailureShare float64
+	// WaitShare is the share of rows that precede their funding, and wait.
+	WaitShare float64
 	// TopFirmShare is the first firm's share of the rows; 0 leaves it to the Zipf law.
 	TopFirmShare float64
 	// BurstRate, if not 0, replaces Rate for BurstDuration from BurstStart.
@@ -77,8 +81,8 @@ func (o *GenerateOptions) Validate() error {
 		return fmt.Errorf("duration is %v, expected 1ms to %v", o.Duration, maxGeneratedDuration)
 	case !isRate(o.Rate) || !isRate(o.BurstRate) || o.Rate*o.Duration.Seconds() < 1:
 		return fmt.Errorf("rate %v and burst rate %v must be at most 10,000,000 and give at least one row in %v", o.Rate, o.BurstRate, o.Duration)
-	case !isShare(o.GroupShare) || !isShare(o.FailureShare) || !isShare(o.TopFirmShare):
-		return errors.New("the group, failure and top firm shares must be at least 0 and below 1")
+	case !isShare(o.GroupShare) || !isShare(o.FailureShare) || !isShare(o.TopFirmShare) || !isShare(o.WaitShare):
+		return errors.New("the group, failure, wait and top firm shares must be at least 0 and below 1")
 	case o.BurstRate > 0 && (o.BurstStart < 0 || o.BurstDuration <= 0 || o.BurstStart+o.BurstDuration > o.Duration):
 		return fmt.Errorf("the burst from %v for %v is not within the duration %v", o.BurstStart, o.BurstDuration, o.Duration)
 	}
@@ -100,6 +104,10 @@ func Generate(outputDirectory string, options GenerateOptions) (rowCount int, er
 	population := newPopulation(validators, options)
 	generator := &rowGenerator{options: options, population: population, random: rand.New(rand.NewPCG(options.Seed, 2))}
 	generator.referenceSource = rand.NewChaCha8(sha256.Sum256([]byte(formatUint(options.Seed))))
+	columns := []string{"debit_account", "credit_account", "amount", "asset", "reference", "group", "offset_ms"}
+	if options.WaitShare > 0 {
+		columns = append(columns, "wait")
+	}
 	err = errors.Join(
 		tablefile.WriteFile(filepath.Join(outputDirectory, ValidatorsFileName), []string{"validator", "firm", "power"},
 			func(writer *tablefile.Writer) {
@@ -108,9 +116,11 @@ func Generate(outputDirectory string, options GenerateOptions) (rowCount int, er
 				}
 			}),
 		tablefile.WriteFile(filepath.Join(outputDirectory, AccountsFileName), []string{"account", "firm", "asset", "balance"},
-			population.writeAccounts),
-		tablefile.WriteFile(filepath.Join(outputDirectory, TransfersFileName),
-			[]string{"debit_account", "credit_account", "amount", "asset", "reference", "group", "offset_ms"}, generator.writeRows),
+			func(writer *tablefile.Writer) {
+				population.writeAccounts(writer)
+				generator.writeQueueAccounts(writer)
+			}),
+		tablefile.WriteFile(filepath.Join(outputDirectory, TransfersFileName), columns, generator.writeRows),
 	)
 	return generator.rowCount, err
 }
@@ -122,6 +132,9 @@ type rowGenerator struct {
 	rowCount   int
 	// referenceSource depends only on the seed, and never fails.
 	referenceSource *rand.ChaCha8
+	// sequences are in the order of their next row's time. waitingCount counts the waiting rows that are written.
+	sequences    []waitSequence
+	waitingCount int
 }
 
 func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
@@ -133,6 +146,9 @@ func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
 	for millisecond, dueCount := range dueCounts {
 		offset := strconv.Itoa(millisecond)
 		for g.rowCount < dueCount {
+			if g.writeSequenceRow(writer, millisecond) {
+				continue
+			}
 			size, group := 1, ""
 			// The last row stands alone, because transfer submit refuses a file that may end inside a group.
 			if totalCount-g.rowCount > 2 && g.random.Float64() < groupProbability {
@@ -142,13 +158,25 @@ func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
 			// The rows of a group alternate in direction between two firms, as in delivery versus payment.
 			firms := [2]int{g.population.drawFirm(g.random), g.population.drawFirm(g.random)}
 			for index := range size {
-				row := g.drawTransfer(firms[index%2], firms[1-index%2])
-				writer.WriteRow(formatUint(row.Debit), formatUint(row.Credit), row.Asset.FormatAmount(row.Amount),
-					row.Asset.GetCode(), row.Reference, group, offset)
-				g.rowCount++
+				g.writeRow(writer, g.drawTransfer(firms[index%2], firms[1-index%2]), group, offset, "")
 			}
 		}
 	}
+}
+
+func (g *rowGenerator) writeRow(writer *tablefile.Writer, row types.Transfer, group, offset, wait string) {
+	reference := uuid.Must(uuid.NewRandomFromReader(g.referenceSource)).String()
+	cells := []string{formatUint(row.Debit), formatUint(row.Credit), row.Asset.FormatAmount(row.Amount), row.Asset.GetCode(), reference, group, offset, wait}
+	if g.options.WaitShare == 0 {
+		cells = cells[:len(cells)-1]
+	}
+	writer.WriteRow(cells...)
+	g.rowCount++
+}
+
+// drawAmount is log-normal with a median of 200.00.
+func (g *rowGenerator) drawAmount() types.Amount {
+	return 1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64()))
 }
 
 func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
@@ -157,14 +185,12 @@ func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
 	transfer := types.Transfer{
 		Debit:  population.drawAccount(debitFirm, asset),
 		Credit: population.drawAccount(creditFirm, asset),
-		// Log-normal with a median of 200.00.
-		Amount:    1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64())),
-		Asset:     population.assets[asset],
-		Reference: uuid.Must(uuid.NewRandomFromReader(g.referenceSource)).String(),
+		Amount: g.drawAmount(),
+		Asset:  population.assets[asset],
 	}
 	switch failure := g.random.Float64() / g.options.FailureShare; {
 	case failure < 0.2:
-		transfer.Credit = getAccountID(g.options.AccountCount + g.random.IntN(1000))
+		transfer.Credit = getAccountID(g.options.AccountCount + g.random.IntN(unknownAccountCount))
 	case failure < 0.4:
 		transfer.Credit = population.drawAccount(creditFirm, (asset+1)%len(population.assets))
 	case failure < 1:

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -39,7 +40,9 @@ type startMessage struct {
 // partReport holds what one machine measured.
 type partReport struct {
 	// Results has one element for each row of the machine's firms, in row order. The coordinator leaves its own empty.
-	Results                        []reportedResult
+	Results []reportedResult
+	// Ends has the end of each of those rows whose result is waiting.
+	Ends                           []reportedResult
 	SignatureCount, SignedRowCount uint64
 	LoadCPUTime                    time.Duration
 	FirstError                     string
@@ -51,6 +54,14 @@ type reportedResult struct {
 	Height    types.Height
 	Index     uint32
 	LatencyMs float32
+}
+
+func newReportedResult(r *result) reportedResult {
+	return reportedResult{r.getStatus(), r.height, r.index, r.latencyMs}
+}
+
+func (r *reportedResult) convertToResult() result {
+	return result{unique.Make(r.Status), r.Height, r.Index, r.LatencyMs}
 }
 
 // peerLink is the connection between the coordinator and one worker.
@@ -144,7 +155,10 @@ func (r *runner) mergeWorkerReports() ([]partReport, error) {
 			return nil, fmt.Errorf("the machine at %s sent %d results for %d rows", address, len(report.Results), len(rows))
 		}
 		for offset, reported := range report.Results {
-			r.replay.results[rows[offset]] = result{unique.Make(reported.Status), reported.Height, reported.Index, reported.LatencyMs}
+			r.replay.results[rows[offset]] = reported.convertToResult()
+			if reported.Status == client.StatusWaiting && len(report.Ends) > 0 && r.replay.ends != nil {
+				r.replay.ends[rows[offset]], report.Ends = report.Ends[0].convertToResult(), report.Ends[1:]
+			}
 		}
 		if report.HasRepeat {
 			r.replay.firstError.CompareAndSwap(nil, new(fmt.Errorf("machine at %s: %w", address, errRepeat)))
@@ -178,7 +192,10 @@ func (r *runner) runWorker(ctx context.Context) error {
 	}
 	for _, row := range r.replay.listRows(r.replay.localFirms) {
 		answer := &r.replay.results[row]
-		report.Results = append(report.Results, reportedResult{answer.getStatus(), answer.height, answer.index, answer.latencyMs})
+		report.Results = append(report.Results, newReportedResult(answer))
+		if answer.getStatus() == client.StatusWaiting {
+			report.Ends = append(report.Ends, newReportedResult(&r.replay.ends[row]))
+		}
 	}
 	if cause := r.replay.firstError.Load(); cause != nil {
 		report.FirstError, report.HasRepeat = (*cause).Error(), errors.Is(*cause, errRepeat)

@@ -26,6 +26,8 @@ type replay struct {
 	// localFirms are the firms whose rows this machine submits.
 	localFirms []types.FirmID
 	results    []result
+	// ends has the end of each row whose result is waiting. It is nil unless a row can wait.
+	ends []result
 	// resultCount is the number of rows that have their result.
 	resultCount atomic.Int64
 	// firstError is the cause of the first row without a receipt.
@@ -34,6 +36,9 @@ type replay struct {
 
 func newReplay(w *workload) *replay {
 	r := &replay{workload: w, starts: w.listGroupStarts(), signers: make([]types.FirmID, len(w.rows)), results: make([]result, len(w.rows))}
+	if w.waitCount > 0 {
+		r.ends = make([]result, len(w.rows))
+	}
 	compareOffsets := func(a, b int) int { return cmp.Compare(w.rows[a].offset, w.rows[b].offset) }
 	if !slices.IsSortedFunc(r.starts, compareOffsets) {
 		slices.SortStableFunc(r.starts, compareOffsets)

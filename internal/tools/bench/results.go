@@ -13,7 +13,9 @@ import (
 
 // The files of an output directory.
 const (
-	ResultsFileName  = "results.csv"
+	ResultsFileName = "results.csv"
+	// EndsFileName has the columns of ResultsFileName, for the end of each row that waited.
+	EndsFileName     = "ends.csv"
 	BalancesFileName = "balances.csv"
 	SummaryFileName  = "summary.json"
 	TimelineFileName = "timeline.csv"
@@ -68,36 +70,46 @@ func (r *result) getLatencyMs() float32 {
 func writeResults(path string, results []result) error {
 	return tablefile.WriteFile(path, resultColumns, func(writer *tablefile.Writer) {
 		for index := range results {
-			r := &results[index]
-			if r.height == 0 {
-				writer.WriteRow(strconv.Itoa(index+1), r.getStatus(), "", "", "")
-			} else {
-				writer.WriteRow(strconv.Itoa(index+1), r.getStatus(), formatUint(r.height), formatUint(r.index), formatMilliseconds(r.latencyMs))
-			}
+			results[index].writeRow(writer, index)
 		}
 	})
 }
 
-// readResults reads statuses and positions, one for each row in row order.
-func readResults(input io.Reader, _ tablefile.Options) ([]result, error) {
-	var results []result
-	err := tablefile.ScanRows(input, resultColumns[:4], func(cells []string) error {
-		results = append(results, result{status: unique.Make(cells[1])})
-		if cells[0] != strconv.Itoa(len(results)) {
+func (r *result) writeRow(writer *tablefile.Writer, index int) {
+	if r.height == 0 {
+		writer.WriteRow(strconv.Itoa(index+1), r.getStatus(), "", "", "")
+	} else {
+		writer.WriteRow(strconv.Itoa(index+1), r.getStatus(), formatUint(r.height), formatUint(r.index), formatMilliseconds(r.latencyMs))
+	}
+}
+
+// readResults reads one result for each row, in row order.
+func readResults(input io.Reader, _ tablefile.Options) (results []result, _ error) {
+	err := tablefile.ScanRows(input, resultColumns, func(cells []string) error {
+		value, err := parseResult(cells)
+		if results = append(results, value); cells[0] != strconv.Itoa(len(results)) {
 			return fmt.Errorf("row is %q, expected %d", cells[0], len(results))
 		}
-		if cells[2] == "" && cells[3] == "" {
-			return nil
-		}
-		height, heightErr := strconv.ParseUint(cells[2], 10, 64)
-		index, indexErr := strconv.ParseUint(cells[3], 10, 32)
-		if heightErr != nil || indexErr != nil {
-			return fmt.Errorf("height %q and index %q are not a position", cells[2], cells[3])
-		}
-		results[len(results)-1].height, results[len(results)-1].index = types.Height(height), uint32(index)
-		return nil
+		return err
 	})
 	return results, err
+}
+
+func parseResult(cells []string) (result, error) {
+	value := result{status: unique.Make(cells[1]), latencyMs: infiniteLatency}
+	if cells[2] == "" && cells[3] == "" {
+		return value, nil
+	}
+	height, heightErr := strconv.ParseUint(cells[2], 10, 64)
+	index, indexErr := strconv.ParseUint(cells[3], 10, 32)
+	if heightErr != nil || indexErr != nil {
+		return value, fmt.Errorf("height %q and index %q are not a position", cells[2], cells[3])
+	}
+	if latencyMs, err := strconv.ParseFloat(cells[4], 32); err == nil {
+		value.latencyMs = float32(latencyMs)
+	}
+	value.height, value.index = types.Height(height), uint32(index)
+	return value, nil
 }
 
 // writeBalances writes balances, which parallels accounts.

@@ -187,7 +187,7 @@ func (r *runner) clearOutputs() error {
 	if directory := r.getOutputPath(LocalDevnetName); r.DevnetDirectory == "" && devnet.Exists(directory) {
 		return fmt.Errorf("%s is the cluster of an earlier run; remove it or choose another --out", directory)
 	}
-	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, FirmsFileName, CostsFileName, UsageFileName, OpeningBalancesFileName} {
+	for _, name := range []string{ResultsFileName, EndsFileName, BalancesFileName, SummaryFileName, TimelineFileName, FirmsFileName, CostsFileName, UsageFileName, OpeningBalancesFileName} {
 		if err := os.Remove(r.getOutputPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -329,7 +329,7 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 		total.LoadCPUTime += report.LoadCPUTime
 	}
 	summary := summarizeResults(r.replay.workload, r.replay.results)
-	summary.Firms = r.replay.summarizeFirms()
+	summary.Firms, summary.Waiting = r.replay.summarizeFirms(), r.replay.summarizeWaiting()
 	summary.TransfersPerSignature, summary.Machines = computeRatio(float64(total.SignedRowCount), float64(total.SignatureCount)), r.summarizeMachines()
 	summary.ValidatorCPUSeconds, summary.MaxValidatorRSSBytes, summary.MeasuredValidatorCount = r.usage.getTotals()
 	summary.ValidatorCPUSeconds = computeRatio(summary.ValidatorCPUSeconds, 1)
@@ -398,10 +398,13 @@ func (r *runner) writeOutputs(ctx context.Context, summary *Summary, opening []t
 	w, results := r.replay.workload, r.replay.results
 	writeErr := errors.Join(writeResults(r.getOutputPath(ResultsFileName), results), writeTimeline(r.getOutputPath(TimelineFileName), w, results),
 		r.usage.writeCosts(r.getOutputPath(CostsFileName)), r.usage.writeSamples(r.getOutputPath(UsageFileName)), summary.writeFirms(r.getOutputPath(FirmsFileName)))
+	if w.waitCount > 0 {
+		writeErr = errors.Join(writeErr, writeEnds(r.getOutputPath(EndsFileName), results, r.replay.ends))
+	}
 	final, checkErr := r.saveBalances(ctx, BalancesFileName)
 	if checkErr == nil {
 		r.logf("checking against the ledger model")
-		checkErr = checkRun(w, results, opening, final)
+		checkErr = checkRun(w, results, r.replay.ends, opening, final)
 	}
 	if cause := r.replay.firstError.Load(); cause != nil && errors.Is(*cause, errRepeat) {
 		checkErr = *cause

@@ -35,6 +35,9 @@ type submitter struct {
 	isLocal                 []bool
 	queues                  []firmQueue
 	rows                    []client.Transfer
+	startTime               time.Time
+	// openCount is the number of waiting rows whose end has not arrived.
+	openCount atomic.Int64
 }
 
 func newSubmitter(r *replay) *submitter {
@@ -59,6 +62,7 @@ func (s *submitter) getMaxPendingCount() (count int) {
 
 // submitRows submits every row of the local firms at its time after startTime.
 func (s *submitter) submitRows(ctx context.Context, startTime time.Time) error {
+	s.startTime = startTime
 	submit := func(first int) error {
 		queue := &s.queues[s.signers[first]]
 		return s.submitGroup(ctx, first, func(answers []client.Result) {
@@ -118,6 +122,9 @@ func (s *submitter) submitGroup(ctx context.Context, first int, done func([]clie
 			c = s.groupClient
 		}
 	}
+	if s.workload.rows[first].canWait {
+		done = s.prepareWaitingRow(ctx, first, &s.rows[0].Transfer, done)
+	}
 	if err := c.Submit(ctx, s.rows, done); err != nil {
 		return fmt.Errorf("submit row %d: %w", first+1, err)
 	}
@@ -134,5 +141,5 @@ func (s *submitter) waitForResults(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return s.waitForEnds(ctx)
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -59,6 +60,8 @@ type Summary struct {
 	StatusCounts               map[string]int `json:"status_counts"`
 	// ModelCheck is "passed", or the first disagreement with the ledger model.
 	ModelCheck string `json:"model_check"`
+	// Waiting is set for a workload with rows that can wait. The latencies above are then to each row's first receipt.
+	Waiting *WaitingSummary `json:"waiting,omitempty"`
 	// Firms has the firms with rows. A group counts for the firm of its first row. FirmsFileName holds them.
 	Firms []PartSummary `json:"-"`
 	// Machines is set for a run from several machines.
@@ -169,6 +172,10 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Transfers    %d (%d refused, %d unknown), %.0f executed a second, %.1f a signature\n",
 		s.TransferCount, s.RefusedCount, s.UnknownCount, s.ExecutedPerSecond, s.TransfersPerSignature)
 	fmt.Fprintf(output, "Latency      p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n", s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+	if w := s.Waiting; w != nil {
+		fmt.Fprintf(output, "  Other rows p50 %.0f ms, p99 %.0f ms, without the %d rows that can wait\n", w.OtherP50Ms, w.OtherP99Ms, w.RowCount)
+		fmt.Fprintf(output, "  Waiting    %d rows waited; %d of them settled, and %d expired\n", s.StatusCounts[client.StatusWaiting], w.EndCounts[client.StatusSettled], w.EndCounts[statusExpired])
+	}
 	if len(s.Firms) > 1 {
 		compareP99 := func(left, right PartSummary) int { return cmp.Compare(left.P99Ms, right.P99Ms) }
 		fastest, slowest := slices.MinFunc(s.Firms, compareP99), slices.MaxFunc(s.Firms, compareP99)

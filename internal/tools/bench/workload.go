@@ -25,6 +25,8 @@ type workload struct {
 	assets   []types.Asset
 	// references is the concatenation of all rows' references.
 	references string
+	// waitCount is the number of rows that can wait.
+	waitCount int
 }
 
 type row struct {
@@ -36,6 +38,7 @@ type row struct {
 	assetIndex      uint16
 	referenceLength uint8
 	continuesGroup  bool
+	canWait         bool
 }
 
 // loadWorkload reads the accounts and the transfers, and puts referencePrefix before every reference.
@@ -54,6 +57,10 @@ func loadWorkload(directory string, assets []types.Asset, referencePrefix string
 	w := &workload{accounts: accounts, rows: make([]row, 0, info.Size()/shortRowBytes)}
 	var references strings.Builder
 	references.Grow(int(info.Size() * 2 / 3))
+	// The reader needs a deadline for a row that waits. The replay sets the real one.
+	options.Deadline = 1
+	plainOptions, _ := types.NewRowOptions(types.OptionalFields{Deadline: options.Deadline})
+	waitingOptions, _ := types.NewRowOptions(types.OptionalFields{Deadline: options.Deadline, CanWait: true})
 	addRow := func(source tablefile.TransferRow) error {
 		assetIndex := slices.Index(w.assets, source.Asset)
 		if assetIndex < 0 {
@@ -65,10 +72,16 @@ func loadWorkload(directory string, assets []types.Asset, referencePrefix string
 		if source.ContinuesGroup && len(w.rows) > 0 {
 			source.Offset = w.rows[len(w.rows)-1].offset
 		}
+		canWait := source.Options == waitingOptions && source.Group == ""
+		if canWait {
+			w.waitCount++
+		} else if source.Options != plainOptions {
+			return errors.New("of the optional fields, a workload has only wait, and only outside groups")
+		}
 		reference := referencePrefix + source.Reference
 		w.rows = append(w.rows, row{
 			source.Debit, source.Credit, source.Amount, source.Offset,
-			references.Len(), uint16(assetIndex), uint8(len(reference)), source.ContinuesGroup,
+			references.Len(), uint16(assetIndex), uint8(len(reference)), source.ContinuesGroup, canWait,
 		})
 		references.WriteString(reference)
 		return types.ValidateReference(reference)

@@ -48,6 +48,7 @@ func newBenchGenerateCommand() *cobra.Command {
 	flags.Var((*secondsFlag)(&options.Duration), "duration", "length of the workload, such as 60s or 30m")
 	flags.Float64Var(&options.GroupShare, "group-share", options.GroupShare, "share of the rows that are in atomic groups")
 	flags.Float64Var(&options.FailureShare, "failure-share", options.FailureShare, "share of the rows that are made to fail")
+	flags.Float64Var(&options.WaitShare, "wait-share", 0, "share of the rows that precede their funding, and wait in a queue")
 	flags.Float64Var(&options.TopFirmShare, "top-firm-share", 0, "share of the rows that the first firm sends (default: Zipf, 23% of 40 firms)")
 	flags.Float64Var(&options.BurstRate, "burst-rate", 0, "transfers a second during a burst (default: no burst)")
 	flags.Var((*secondsFlag)(&options.BurstStart), "burst-start", "start of the burst")

@@ -139,8 +139,15 @@ func (r *transferReader) parseOptions(row *TransferRow) (err error) {
 	case fields.IsNet && row.Group == "":
 		return errors.New("net_group checks a group on its net effect, but the row has no group")
 	}
-	row.Options, err = types.NewRowOptions(fields)
-	return err
+	if fields != r.lastFields {
+		options, err := types.NewRowOptions(fields)
+		if err != nil {
+			return err
+		}
+		r.lastFields, r.lastOptions = fields, options
+	}
+	row.Options = r.lastOptions
+	return nil
 }
 
 func parseHash(text string) (hash types.Hash, err error) {

@@ -88,6 +88,9 @@ type transferReader struct {
 	groupSize int
 	// groupSwitches has the values of wait and net_group in the current group.
 	groupSwitches [2]switchValue
+	// lastFields and lastOptions let equal rows share one encoding.
+	lastFields  types.OptionalFields
+	lastOptions types.RowOptions
 	// maxEmptyLinesInGroup is the largest number of empty rows between two rows of one group.
 	maxEmptyLinesInGroup int
 	// lastRecord is set if the last row lacks a line end.
