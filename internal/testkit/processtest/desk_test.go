@@ -71,7 +71,7 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	expectText(t, c.runOnline(1, submitCycle, writeTemporaryFile(t, "cycle.csv", cycleHeader+"102,,pay,1,USD\n402,,receive,1,USD\n"), "c1"), "no_mandate")
 	cycle := writeTemporaryFile(t, "cycle.csv", cycleHeader+"402,,pay,2000000,USD\n102,,receive,2000000,USD\n")
 	c.runOnline(3, submitCycle, cycle, "c2")
-	expectText(t, c.runOnline(0, "cycle list --firm firm00"), "2000000.00 USD to account 102", "and 1 positions of other firms")
+	expectText(t, c.runOnline(0, "cycle list --firm firm00"), "2000000.00 USD to account 102", "legs of other firms: 1")
 	c.runOnline(0, "instruction cancel c2 --firm firm03")
 	expectText(t, c.runOnline(0, "instruction cancel c2 --firm firm03"), "had ended already: withdrawn at")
 	expectText(t, c.runOnline(1, "instruction cancel b --firm firm00"), "had ended already: settled at")

@@ -110,7 +110,7 @@ func printInstruction(output io.Writer, instruction *client.Instruction) {
 	fmt.Fprintln(output)
 	printLegs(output, "  ", report.Legs)
 	if hiddenCount := instruction.LegCount - len(report.Legs); hiddenCount > 0 {
-		fmt.Fprintf(output, "  and %d positions of other firms\n", hiddenCount)
+		fmt.Fprintf(output, "  legs of other firms: %d\n", hiddenCount)
 	}
 	if len(report.OtherLegs) > 0 {
 		fmt.Fprintf(output, "  the side %q of %s has:\n", report.OtherReference, report.Counterparty)
