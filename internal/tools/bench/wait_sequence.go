@@ -10,8 +10,8 @@ import (
 const (
 	// sequenceStepMs is the time between two rows of a waitSequence.
 	sequenceStepMs = 700
-	// There is one queue account for this many others. Each opens empty, so every row that debits it waits.
-	accountsPerQueueAccount = 20
+	// There is one queue account for this many others. Each opens empty, so a row that debits it waits, unless another sequence has left money in it.
+	accountsPerQueueAccount = 5
 	// brokenSequenceShare of the sequences lack their last row, so that the others expire.
 	brokenSequenceShare = 0.05
 )
