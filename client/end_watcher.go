@@ -64,7 +64,7 @@ func (c *Client) FindEnds(ctx context.Context, results []Result) error {
 	}
 	var firstErr error
 	for f := range references {
-		ends, _, err := c.fetchEnds(ctx, f, references[f])
+		ends, _, err := f.ends.fetchEnds(ctx, references[f])
 		for index := range results {
 			if result := &results[index]; result.IsOpen() && result.GetOutcome().Firm == f.signer.Firm {
 				end := ends[result.GetOutcome().GetReference()]
@@ -168,7 +168,7 @@ func (w *endWatcher) takeUncheckedReferences() []string {
 
 func (w *endWatcher) runLookups() {
 	for references := w.takeUncheckedReferences(); len(references) > 0; references = w.takeUncheckedReferences() {
-		ends, height, err := w.client.fetchEnds(w.client.lifetime, w.firm, references)
+		ends, height, err := w.fetchEnds(w.client.lifetime, references)
 		var retries []string
 		for _, reference := range references {
 			end := ends[reference]

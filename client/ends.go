@@ -15,13 +15,14 @@ import (
 // maxEndReferences keeps a FindEnds request of the longest references below a proxy's usual limit.
 const maxEndReferences = 4096
 
-// fetchEnds returns the verified end of each of f's references that has one, or StatusUnknown if no node proved it.
+// fetchEnds returns the verified end of each of the firm's references that has one, or StatusUnknown if no node proved it.
 // The other references have none up to height, nor when the call began.
-func (c *Client) fetchEnds(ctx context.Context, f *firm, references []string) (ends map[string]Result, height types.Height, err error) {
+func (w *endWatcher) fetchEnds(ctx context.Context, references []string) (ends map[string]Result, height types.Height, err error) {
+	c, f := w.client, w.firm
 	var rows []*row
 	height = noHeightLimit
 	for chunk := range slices.Chunk(references, maxEndReferences) {
-		response, err := c.findEnds(ctx, f, chunk)
+		response, err := w.locateEnds(ctx, chunk)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -40,8 +41,9 @@ func (c *Client) fetchEnds(ctx context.Context, f *firm, references []string) (e
 	return ends, height, nil
 }
 
-// findEnds returns the answer of a quorum. An absent end has no proof, so a single other firm could hide one.
-func (c *Client) findEnds(ctx context.Context, f *firm, references []string) (*zuvarov1.FindEndsResponse, error) {
+// locateEnds returns the answer of a quorum. An absent end has no proof, so a single other firm could hide one.
+func (w *endWatcher) locateEnds(ctx context.Context, references []string) (*zuvarov1.FindEndsResponse, error) {
+	c, f := w.client, w.firm
 	message := &zuvarov1.FindEndsRequest{Firm: f.Firm, References: references}
 	return readAuthorizedState(ctx, c, f.Firm, historyReadTime, func(ctx context.Context, n *node) (*zuvarov1.FindEndsResponse, error) {
 		response, err := callAuthorized(ctx, c, n, n.Ledger.FindEnds, message)
@@ -92,7 +94,7 @@ func (e *entry) mayHaveEnd(firstResults map[*row]Result) bool {
 
 // fetchRowEnds returns the ends of the first results of entries, because a row that has paid must not read as waiting. It replaces
 // a first result by StatusUnknown if it cannot tell, and by the end if only that shows the content to compare.
-func (c *Client) fetchRowEnds(entries []*entry, firstResults map[*row]Result) map[*row]Result {
+func (j *job) fetchRowEnds(entries []*entry, firstResults map[*row]Result) map[*row]Result {
 	rowsByFirm, references := map[*firm][]*row{}, map[*firm][]string{}
 	for _, e := range entries {
 		for index := range e.rows {
@@ -103,14 +105,14 @@ func (c *Client) fetchRowEnds(entries []*entry, firstResults map[*row]Result) ma
 	}
 	rowEnds := map[*row]Result{}
 	for f, rows := range rowsByFirm {
-		ends, _, err := c.fetchEnds(c.lifetime, f, references[f])
+		ends, _, err := f.ends.fetchEnds(j.lifetime, references[f])
 		for index, r := range rows {
 			first, reference := firstResults[r], references[f][index]
 			switch end, hasEnded := ends[reference]; {
 			case err != nil || end.Err != nil:
 				first = Result{Status: StatusUnknown, Err: fmt.Errorf("get the end of reference %q: %w", reference, cmp.Or(err, end.Err))}
 			case hasEnded && r.transfer.Amount > 0 && first.GetOutcome().Action != nil:
-				first = c.selectLeg(r, end)
+				first = j.selectLeg(r, end)
 			case hasEnded:
 				rowEnds[r] = end
 			case first.GetOutcome().MayBeProtocol1Post(first.getContext()):
@@ -124,12 +126,12 @@ func (c *Client) fetchRowEnds(entries []*entry, firstResults map[*row]Result) ma
 
 // selectLeg returns the result with the transfer of r among the legs that start at first, or first if there is none.
 // The legs of a post share their reference.
-func (c *Client) selectLeg(r *row, first Result) Result {
+func (j *job) selectLeg(r *row, first Result) Result {
 	outcome := first.GetOutcome()
 	if outcome.Kind != types.TransferOutcome || outcome.GroupSize < 2 || hasSameContent(outcome.Transfer, r.transfer) || outcome.GetReference() != r.transfer.Reference {
 		return first
 	}
-	legs, err := c.GetLegs(c.lifetime, r.firm.Firm, r.transfer.Reference)
+	legs, err := j.GetLegs(j.lifetime, r.firm.Firm, r.transfer.Reference)
 	if err != nil {
 		return Result{Status: StatusUnknown, Err: fmt.Errorf("get the legs that were posted with reference %q: %w", r.transfer.Reference, err)}
 	}

@@ -122,7 +122,7 @@ func (c *Client) ListInstructions(ctx context.Context, query InstructionQuery) i
 				return nil, err
 			}
 			page, err := parseMessages(response.GetInstructions(), func(instruction *zuvarov1.Instruction) (Instruction, error) {
-				return c.parseInstruction(instruction, types.Height(response.GetHeight()))
+				return parseInstruction(c, instruction, types.Height(response.GetHeight()))
 			})
 			pages.Store(response, page)
 			return response, err
@@ -136,7 +136,7 @@ func (c *Client) ListInstructions(ctx context.Context, query InstructionQuery) i
 	})
 }
 
-func (c *Client) parseInstruction(message *zuvarov1.Instruction, height types.Height) (Instruction, error) {
+func parseInstruction(c *Client, message *zuvarov1.Instruction, height types.Height) (Instruction, error) {
 	instruction := Instruction{
 		Kind: message.GetKind(), Firm: message.GetFirm(), Reference: message.GetReference(), Position: parsePosition(message.GetPosition()),
 		Stage: message.GetStage(), Status: message.GetStatus(), EndPosition: parsePosition(message.GetEndPosition()),
