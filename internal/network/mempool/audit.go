@@ -46,7 +46,8 @@ type audit struct {
 	proposalTimes map[uint16]time.Duration
 	offers        []offer
 	budget        ratelimit.Bucket
-	// suspicionEndHeights is by firm, and only for a large set.
+	// These are only for a large set. suspicionEndHeights is by firm.
+	latestStream        streamStart
 	suspicionEndHeights map[string]types.Height
 }
 
@@ -77,6 +78,9 @@ func (m *Mempool) HandleStreamedSlice(height types.Height, round types.Round, ha
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	streamed := position{height, round}
+	if len(m.audit.sliceHashes[streamed]) == 0 {
+		m.audit.latestStream = streamStart{streamed, m.getNow()}
+	}
 	m.audit.sliceHashes[streamed] = append(m.audit.sliceHashes[streamed], hash)
 	for _, key := range keys {
 		if last := m.audit.streamedKeys[key]; last.height < height || last.round < round {

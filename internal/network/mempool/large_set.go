@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"time"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -11,9 +13,15 @@ import (
 const (
 	// suspicionHeights is how long after an omission the firm's proposers are sent offers.
 	suspicionHeights = 4096
-	// An entry node sends the proposers a bundle directCopyHeights after its submission, when at least two blocks have omitted it.
+	// An entry node sends a proposer that streams nothing a bundle directCopyHeights after its submission, when at least two blocks have omitted it.
 	directCopyHeights = 3
 )
+
+// streamStart is when the first slice of a position arrived.
+type streamStart struct {
+	position  position
+	startTime time.Duration
+}
 
 func (m *Mempool) isLargeSet() bool { return m.view.Validators.GetCount() > transport.MaxDirectFanout }
 
@@ -26,7 +34,18 @@ func (m *Mempool) suspectFirm(proposer transport.PeerID) {
 	m.audit.suspicionEndHeights[m.getNodeFirm(proposer)] = m.view.GetHeight() + suspicionHeights
 }
 
-// isDirectCopyDeferred reports whether a bundle that was submitted at height is left to the trees for now.
+// isDirectCopyDeferred reports whether an overdue bundle that was submitted at height is left to the trees for now. After a lost
+// round or an empty block every bundle is overdue, but only a few are once the proposer has streamed for limits.OverdueAge.
 func (m *Mempool) isDirectCopyDeferred(height types.Height) bool {
-	return m.isLargeSet() && m.view.GetHeight() < height+directCopyHeights
+	stream := m.audit.latestStream
+	isStreaming := stream.position == m.getPosition() && stream.startTime <= m.getOverdueTime()
+	return m.isLargeSet() && !isStreaming && m.view.GetHeight() < height+directCopyHeights
+}
+
+// listDirectRecipients returns the proposers that are sent overdue bundles.
+func (m *Mempool) listDirectRecipients() []transport.PeerID {
+	if m.isLargeSet() {
+		return m.proposers[:1]
+	}
+	return m.proposers
 }

@@ -145,7 +145,7 @@ func (m *Mempool) sendOverdueBundles() {
 	if len(overdue) == 0 {
 		return
 	}
-	for _, proposer := range m.proposers {
+	for _, proposer := range m.listDirectRecipients() {
 		candidates := slices.Concat(overdue, overtaken)
 		overtaken = nil // The roots at another proposer's site may have them.
 		if proposer != m.config.Self && !m.isLinkTimely(proposer) {

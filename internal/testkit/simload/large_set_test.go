@@ -87,3 +87,11 @@ func TestLargeSetDemotesACensorAfterItsSecondTurn(t *testing.T) {
 		t.Errorf("%+v are passed over, expected firm %d:\n%v", firms, censoringFirm, report)
 	}
 }
+
+func TestLargeSetUsesFewLinks(t *testing.T) {
+	const maxMeanLinkCount = 24
+	report := runLargeSetLoad(newLargeCluster(t, 10), 6*time.Second)
+	if report.LinkCount > maxMeanLinkCount*largeSetSize || report.LostRoundCount > 0 || report.GetLatency(1) > 1200*time.Millisecond {
+		t.Errorf("expected at most %d links a validator, no lost round and 1.2 s:\n%v", maxMeanLinkCount, report)
+	}
+}
