@@ -51,16 +51,16 @@ func TestRingSettlesInOneBlockDespiteUnfundableRows(t *testing.T) {
 	}
 }
 
+// Each unfundable row would almost be funded by the one before it, which is unfundable too.
 func TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow(t *testing.T) {
 	const firmCount = 40
-	for seed := range uint64(20) {
-		c, random := newSettlementChain(t, firmCount, func(types.AccountID) types.Amount { return 0 }), rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(10) {
+		c, order := newSettlementChain(t, firmCount+1, func(types.AccountID) types.Amount { return 0 }), rand.New(rand.NewPCG(seed, 0)).Perm(firmCount)
 		c.isUnchecked = true
 		var batches []*types.Batch
-		for rank, index := range random.Perm(firmCount) {
-			firm := types.FirmID(index)
-			batches = append(batches, c.signRows(newWaitingRow(firm, (firm+1+types.FirmID(random.IntN(firmCount-1)))%firmCount, 1000<<rank, "unfundable"),
-				newWaitingRow(firm, (firm+1)%firmCount, 100, "ring")))
+		for rank, payee := range append(slices.Clone(order[1:]), firmCount) {
+			firm := types.FirmID(order[rank])
+			batches = append(batches, c.signRows(newWaitingRow(firm, types.FirmID(payee), types.Amount(1000+rank), "unfundable"), newWaitingRow(firm, (firm+1)%firmCount, 100, "ring")))
 		}
 		requireEqual(t, fmt.Sprint("settled rows of seed ", seed), countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled], firmCount)
 	}
