@@ -68,7 +68,7 @@ func TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow(t *testing.T) {
 
 // With cursors in lockstep, the two rows would never be candidates in the same block.
 func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) {
-	const shareLength, maxBlockCount = 4096, 100
+	const shareLength, maxBlockCount = 2048, 100
 	c := newFundedChain(t, 0)
 	c.isUnchecked = true
 	signUnfundable := func(firm types.FirmID, count int) []*types.Batch {

@@ -235,8 +235,8 @@ func TestReleaseBeyondTheBudgetContinuesInTheNextBlocksAlsoAfterARestart(t *test
 		_, count := result.Results.GetClosingRange()
 		counts = append(counts, count)
 	}
-	// Release takes 8,192 rows of the firm, and offsetting half as many.
-	requireEqual(t, "settled rows of each block", fmt.Sprint(counts), "[12289 7712]")
+	// Release takes 8,192 rows of the firm, and offsetting 2,048.
+	requireEqual(t, "settled rows of each block", fmt.Sprint(counts), "[10241 9760]")
 }
 
 func TestFirmsThatExhaustTheBlockBudgetLeaveEachOtherFirmItsShare(t *testing.T) {

@@ -144,8 +144,8 @@ func (c *closingStep) releaseInstructions() {
 	slices.Sort(unchecked) // Adjacent lookups share their cache lines.
 	c.accounts.reserveAccounts(len(unchecked))
 	for _, id := range slices.Compact(unchecked) {
-		if r.updateHead(id); r.headSequences[id] == 0 {
-			account := &c.accounts.resolveAccount(id).accountRecord
+		r.updateHead(id)
+		if account := &c.accounts.resolveAccount(id).accountRecord; account.balance > 0 && r.headSequences[id] == 0 { // An empty one most likely has a queue.
 			account.mayHaveQueue = account.mayHaveQueue && set.findQueued(account, math.MaxUint64) != 0
 		}
 	}

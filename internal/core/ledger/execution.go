@@ -79,6 +79,9 @@ func (e *Execution) ExecutePrepared(preparation *Preparation) {
 	batches, rows := preparation.batches, preparation.rows
 	if len(e.results.batches) == 0 && len(batches) > 0 {
 		e.acquireBuffers()
+		if len(e.instructions.endedRows) > 0 {
+			e.editInstructions()
+		}
 	}
 	for len(batches) > 0 {
 		batchCount, rowCount := measureRun(batches)

@@ -117,7 +117,7 @@ func (l *Ledger) getInstructionsFrom(party *types.FirmID, first uint64, parentTi
 			return
 		}
 		for entry := range getFirmEntries(l.instructions.parties, getFirmKey(*party, 0, min(first, sequenceMask))) {
-			if !yield(l.instructions.table.findInstruction(entry.key.getSequence())) {
+			if instruction := l.instructions.table.findInstruction(entry.key.getSequence()); instruction != nil && !yield(instruction) {
 				return
 			}
 		}

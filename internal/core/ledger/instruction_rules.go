@@ -141,7 +141,7 @@ func (e *Execution) openInstruction(instruction *Instruction) {
 
 // replaceInstruction stores updated, a clone of the open instruction with other approvals, reservations or sides.
 func (e *Execution) replaceInstruction(instruction, updated *Instruction) {
-	e.editInstructions().removeInstruction(instruction)
+	e.editInstructions().removeInstruction(instruction, false)
 	e.storeInstruction(updated)
 }
 
@@ -227,7 +227,7 @@ func (e *Execution) moveAmounts(instruction *Instruction) {
 
 // endInstruction is the only way out of the open instructions. It releases the reservations, and appends the outcomes with status.
 func (e *Execution) endInstruction(instruction *Instruction, status types.Status) {
-	e.editInstructions().removeInstruction(instruction)
+	e.editInstructions().removeInstruction(instruction, e.results.isClosing && !instruction.Kind.IsPost())
 	e.markReservations(instruction)
 	e.recordEnd(instruction, status)
 }

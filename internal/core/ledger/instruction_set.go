@@ -39,6 +39,9 @@ type InstructionSet struct {
 	lookups orderedIndex
 	// reservations has the reserved amount of each account that has one.
 	reservations orderedIndex
+	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups and parties remain. The next edit
+	// removes those, usually while its block is still being streamed.
+	endedRows []*Instruction
 	// uncheckedAccounts includes every account at which a queued instruction has its need. It is never modified in place.
 	uncheckedAccounts []types.AccountID
 }
@@ -123,6 +126,10 @@ func (i *Instruction) appendLookupHashes(hashes []uint64) []uint64 {
 func (s *InstructionSet) beginEdit() *InstructionSet {
 	edited := *s
 	edited.editor, edited.firms = new(editor), slices.Clone(s.firms)
+	for _, instruction := range s.endedRows {
+		edited.updateSearchIndexes(instruction, -1)
+	}
+	edited.endedRows = nil
 	return &edited
 }
 
@@ -162,39 +169,51 @@ func (s *InstructionSet) addInstruction(instruction *Instruction) {
 	}
 	s.table.setInstruction(s.editor, instruction.sequence, instruction)
 	s.updateIndexes(instruction, 1)
+	s.updateSearchIndexes(instruction, 1)
 }
 
-func (s *InstructionSet) removeInstruction(instruction *Instruction) {
+// removeInstruction leaves the search indexes to the next edit if isLazy. Then its sequence number must not be added again.
+func (s *InstructionSet) removeInstruction(instruction *Instruction, isLazy bool) {
 	s.table.setInstruction(s.editor, instruction.sequence, nil)
-	s.updateIndexes(instruction, -1)
+	if s.updateIndexes(instruction, -1); isLazy {
+		s.endedRows = append(s.endedRows, instruction)
+	} else {
+		s.updateSearchIndexes(instruction, -1)
+	}
 }
 
-// updateIndexes adds the derived state of instruction if sign is 1, and removes it if sign is -1.
-func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
-	update := func(index *orderedIndex, key indexKey, value uint64) {
-		if sign > 0 {
-			index.setValue(s.editor, key, value)
-		} else {
-			index.deleteKey(s.editor, key)
-		}
+// updateEntry adds an entry to index if sign is 1, and removes it if sign is -1.
+func (s *InstructionSet) updateEntry(index *orderedIndex, key indexKey, value uint64, sign int) {
+	if sign > 0 {
+		index.setValue(s.editor, key, value)
+	} else {
+		index.deleteKey(s.editor, key)
 	}
-	sequence, firm := instruction.sequence, s.editFirm(instruction.Firm)
+}
+
+// updateSearchIndexes is updateIndexes for lookups and parties.
+func (s *InstructionSet) updateSearchIndexes(instruction *Instruction, sign int) {
 	for _, hash := range instruction.appendLookupHashes(make([]uint64, 0, 8)) {
-		update(&s.lookups, indexKey{hash, sequence}, 0)
+		s.updateEntry(&s.lookups, indexKey{hash, instruction.sequence}, 0, sign)
 	}
 	for _, party := range instruction.appendParties(make([]types.FirmID, 0, 8)) {
-		update(&s.parties, getFirmKey(party, 0, sequence), 0)
+		s.updateEntry(&s.parties, getFirmKey(party, 0, instruction.sequence), 0, sign)
 	}
+}
+
+// updateIndexes adds what the rules derive from instruction if sign is 1, and removes it if sign is -1.
+func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
+	sequence, firm := instruction.sequence, s.editFirm(instruction.Firm)
 	if !instruction.IsOpen() {
-		update(&s.endedPosts, getFirmKey(instruction.Firm, uint64(instruction.End.Height), sequence), 0)
+		s.updateEntry(&s.endedPosts, getFirmKey(instruction.Firm, uint64(instruction.End.Height), sequence), 0, sign)
 		firm.endedCount, firm.endedLegCount = firm.endedCount+sign, firm.endedLegCount+sign*len(instruction.Legs)
 		return
 	}
 	for _, expiryFirm := range instruction.appendExpiryFirms(make([]types.FirmID, 0, 8)) {
-		update(&s.deadlines, getFirmKey(expiryFirm, uint64(instruction.GetEffectiveDeadline()), sequence), uint64(toInteger(!instruction.queue.isQueued)))
+		s.updateEntry(&s.deadlines, getFirmKey(expiryFirm, uint64(instruction.GetEffectiveDeadline()), sequence), uint64(toInteger(!instruction.queue.isQueued)), sign)
 	}
 	if firm.openLegCount += sign * len(instruction.Legs); instruction.queue.isQueued {
-		update(&s.queues, instruction.getQueueKey(), instruction.queue.need)
+		s.updateEntry(&s.queues, instruction.getQueueKey(), instruction.queue.need, sign)
 	}
 	for index := range instruction.Legs {
 		if leg := &instruction.Legs[index]; leg.IsReserved {
@@ -221,7 +240,7 @@ func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePo
 func (s *InstructionSet) evictEndedPosts(firm types.FirmID) {
 	for s.firms[firm].endedCount > MaxFirmEndedPosts || s.firms[firm].endedLegCount > maxFirmEndedLegs {
 		entry, _ := s.endedPosts.findEntry(getFirmKey(firm, 0, 0), 0)
-		s.removeInstruction(s.table.findInstruction(entry.key.getSequence()))
+		s.removeInstruction(s.table.findInstruction(entry.key.getSequence()), false)
 	}
 }
 
@@ -275,7 +294,7 @@ func (s *InstructionSet) findByHash(hash uint64, isMatch func(*Instruction) bool
 		if entry.key.high != hash {
 			break
 		}
-		if instruction := s.table.findInstruction(entry.key.low); isMatch(instruction) {
+		if instruction := s.table.findInstruction(entry.key.low); instruction != nil && isMatch(instruction) {
 			return instruction
 		}
 	}

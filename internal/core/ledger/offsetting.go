@@ -12,7 +12,7 @@ import (
 )
 
 // maxFirmCandidateLegs bounds a firm's share of the candidates. The cost of dropSmallest can grow with its square.
-const maxFirmCandidateLegs = 4096
+const maxFirmCandidateLegs = 2048
 
 // offsetting selects a set of queued instructions whose joint net effect fits. It starts from all candidates, and drops debits of
 // short accounts until none is left. journal/offsetting.md compares the rules for what to drop.
