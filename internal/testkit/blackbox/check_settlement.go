@@ -200,17 +200,35 @@ func (s *settlementChecker) isAfterRead(position types.Position, read Settlement
 	return position.Height > 1 && s.times[position.Height-2].ToTime().After(s.record.StartTime.Add(read.End))
 }
 
+// countListableLegs returns how many legs of an ended instruction are those of firm, and how many it may list. Except in a
+// cycle, a party to a post and a signer of a row may list all.
+func (s *settlementChecker) countListableLegs(firm types.FirmID, use ledgermodel.Use) (ownCount, maxCount int) {
+	end := s.findOutcome(use.End) // A payee knows a group by the reference of its own row.
+	legCount, readsAll := max(1, int(end.GroupSize)), false
+	for offset := range uint32(legCount) {
+		if leg := s.findOutcome(types.Position{Height: use.End.Height, Index: use.End.Index - uint32(end.GroupIndex) + offset}); s.mayRead(firm, leg) {
+			ownCount++
+			readsAll = readsAll || (leg.Kind == types.TransferOutcome && (leg.Firm == firm || use.FirstStatus == types.StatusPending))
+		}
+	}
+	if readsAll {
+		return ownCount, legCount
+	}
+	return ownCount, ownCount
+}
+
 // checkInstructionList requires the instructions with a leg of the reader that were open throughout the read, and none that had ended before it.
 func (s *settlementChecker) checkInstructionList(read SettlementRead) {
 	listed := map[ledgermodel.Key]bool{}
 	for _, instruction := range read.Instructions {
 		s.Counts["listed_instructions"]++
-		use, legs := s.findUse(instruction.Key), s.listLegs(read.Reader, instruction.Key)
+		use := s.findUse(instruction.Key)
 		if !use.FirstStatus.IsInterim() || s.wasKnown(use.End, read.Interval) || listed[instruction.Key] {
 			s.addViolation(CurrentReads, "firm %d listed %+v as open at %v, or twice; the chain has %+v", read.Reader, instruction.Key, read.Start, use)
 		}
-		if listed[instruction.Key] = true; s.findOutcome(use.End).Kind == types.DebitOutcome && instruction.LegCount != len(legs) {
-			s.addViolation(OwnLegsOnly, "firm %d listed %d legs of the cycle %+v, expected %d", read.Reader, instruction.LegCount, instruction.Key, len(legs))
+		listed[instruction.Key] = true
+		if ownCount, maxCount := s.countListableLegs(read.Reader, use); use.End.Height != 0 && (instruction.LegCount < ownCount || instruction.LegCount > maxCount) {
+			s.addViolation(OwnLegsOnly, "firm %d listed %d legs of %+v, expected %d to %d", read.Reader, instruction.LegCount, instruction.Key, ownCount, maxCount)
 		}
 	}
 	for key, use := range s.model.Uses {
