@@ -6,6 +6,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// blockLegBudget is what the firms share in each phase of the closing step.
+const blockLegBudget = 32768
+
 // closingReplay is the replay of the outcomes after a block's last batch.
 type closingReplay struct {
 	*Chain
@@ -32,7 +35,7 @@ func (c *Chain) replayClosingStep() {
 	for _, i := range c.open {
 		legCount += len(i.legs)
 	}
-	budget := min(max(maxOpenLegs/len(c.firms), 256), 8192)
+	budget := min(max(blockLegBudget/len(c.firms), 32), 8192)
 	r.isWithinBudget = legCount <= budget/4
 	for c.outcomeIndex < len(c.block.Outcomes) {
 		r.replayEnd()
