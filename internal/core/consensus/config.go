@@ -69,6 +69,8 @@ type Config struct {
 	IsAtSite          func(transport.PeerID) bool
 	// GetLateBytes returns the size of the batches that have arrived after a slice of the current round named them.
 	GetLateBytes func() int
+	// IsOverloaded, if set, reports whether this node would build its block too slowly. It then passes its turn in a filtered round.
+	IsOverloaded func() bool
 	// IsBlockReceived reports whether a block that is still being checked lacks no part.
 	IsBlockReceived func(payloadHash types.Hash) bool
 	Timing          Timing

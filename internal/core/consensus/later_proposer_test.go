@@ -81,3 +81,20 @@ func TestProposerWaitsForLocksOnlyIfAnEarlierRoundHadAProposal(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadedProposerPassesItsTurn(t *testing.T) {
+	h := newFencedHarness(t)
+	h.isOverloaded = true
+	var sent []string
+	for _, effect := range h.commitBlocks(0, func() bool { return h.view.GetProposer(0) == h.self }) {
+		switch effect := effect.(type) {
+		case consensus.BuildBlock:
+			t.Error("built a block")
+		case consensus.Send:
+			sent = append(sent, describeMessage(effect.Message))
+		}
+	}
+	if !slices.Contains(sent, "*consensus.AbstentionMessage") || !slices.Contains(sent, "timeout") {
+		t.Errorf("sent %q, expected an abstention and a timeout", sent)
+	}
+}

@@ -72,7 +72,7 @@ func NewMachine(config Config) *Machine {
 	}
 	m.timeouts = &timeoutRule{
 		environment: shared, candidates: m.candidates, guard: m.guard,
-		timer: m.timer, reachability: m.reachability, votes: m.votes, prober: m.prober, complaints: m.complaints,
+		timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, prober: m.prober, complaints: m.complaints,
 	}
 	m.proposer = &proposerRole{
 		environment: shared, candidates: m.candidates, guard: m.guard,

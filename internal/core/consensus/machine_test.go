@@ -35,8 +35,9 @@ type harness struct {
 	provenHeight       types.Height
 	latestValidators   *types.ValidatorSet
 	// clockLag is how far the wall clock is behind the time at which the block is due.
-	clockLag  types.Time
-	roundTrip time.Duration
+	clockLag     types.Time
+	roundTrip    time.Duration
+	isOverloaded bool
 	// isWithheld keeps every block from being checked.
 	isWithheld bool
 	// foregroundCheckCount and backgroundCheckCount count the pairing checks, by isInBackground.
@@ -81,6 +82,7 @@ func newHarnessWithRecord(t testing.TB, options chaintest.Options, record *conse
 		GetRoundTrip: func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
 		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
 		GetProvenHeight:     func() types.Height { return h.provenHeight },
+		IsOverloaded:        func() bool { return h.isOverloaded },
 		RequiresEvidence:    func(*schedule.View) bool { return h.hasOverdueEvidence },
 		GetLatestValidators: func() *types.ValidatorSet { return h.latestValidators },
 	})

@@ -42,10 +42,18 @@ func (r *proposerRole) startProposing() {
 		reportedLocks: types.NewBitmap(r.view.Validators.GetCount(), r.selfIndex),
 		locksDeadline: now + r.timer.getLockWait(), blockDeadline: now + 3*r.timer.getLockWait(), cutAt: r.getCutTime(),
 	}
+	if r.state.hasChosen = r.isPassingTurn(); r.state.hasChosen {
+		r.sendToAll(&AbstentionMessage{Position: r.getPosition()})
+		r.round.addAbstainer(r.view.Validators, r.selfIndex)
+	}
 	if r.round.number > 0 {
 		// A collector may have withheld the certificate from validators that it means to lock late.
 		r.publishMessage(&CertificateMessage{Certificate: *r.round.admission})
 	}
+}
+
+func (r *proposerRole) isPassingTurn() bool {
+	return r.isFilteredRound() && !r.isGrouped() && r.config.IsOverloaded != nil && r.config.IsOverloaded()
 }
 
 func (r *proposerRole) stopProposing() { r.state = nil }

@@ -14,6 +14,7 @@ type timeoutRule struct {
 	guard        *signingGuard
 	timer        *roundTimer
 	reachability *reachabilityTracker
+	lag          *lagRecovery
 	votes        *voteCollector
 	prober       *prober
 	complaints   *complaintCollector
@@ -104,12 +105,18 @@ func (r *timeoutRule) hasProposerLeft() bool {
 }
 
 func (r *timeoutRule) handleAbstention(peer transport.PeerID, position Position) {
-	if index, isValidator := r.view.Validators.FindNodeKey(peer); isValidator && position == r.getPosition() {
-		if r.round.abstainers == nil {
-			r.round.abstainers = types.NewBitmap(r.view.Validators.GetCount())
-		}
-		r.round.abstainers.Add(index)
+	if position.Compare(r.getPosition()) > 0 {
+		r.lag.deferMessage(peer, position, &AbstentionMessage{Position: position})
+	} else if index, isValidator := r.view.Validators.FindNodeKey(peer); isValidator && position == r.getPosition() {
+		r.round.addAbstainer(r.view.Validators, index)
 	}
+}
+
+func (s *roundState) addAbstainer(validators *types.ValidatorSet, index int) {
+	if s.abstainers == nil {
+		s.abstainers = types.NewBitmap(validators.GetCount())
+	}
+	s.abstainers.Add(index)
 }
 
 func (r *timeoutRule) resetTimeoutCount() { r.noQuorumTimeoutCount = 0 }

@@ -57,6 +57,8 @@ type Dependencies struct {
 	// CheckReadiness returns why the node cannot settle a batch soon, such as that it is catching up.
 	// The node admits no batch meanwhile, so that clients use another one.
 	CheckReadiness func() error
+	// CheckStopping, if set, returns an error once the node has been told to stop. The status then asks clients to use another node.
+	CheckStopping func() error
 	// GetValidatorName returns an empty name on a follower, and until the state has the validator.
 	GetValidatorName func() string
 	// ProveHistory is blocksync.Syncer.ProveHistory.

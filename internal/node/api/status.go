@@ -19,7 +19,7 @@ func (s *service) GetStatus(_ context.Context, request *connect.Request[zuvarov1
 		ConfirmedHeight: uint64(confirmedHeight), IsReady: true, Validator: s.GetValidatorName(), NodeTimeMs: wallclock.GetTime().UnixMilli(),
 		ConvictedFirms: directory.ListConvictedFirms(),
 	}
-	if err := s.CheckReadiness(); err != nil {
+	if err := s.checkAvailability(); err != nil {
 		response.IsReady, response.NotReadyReason = false, err.Error()
 	}
 	if s.Index != nil {
@@ -67,4 +67,11 @@ func summarizeParticipation(height types.Height, validators *types.ValidatorSet,
 		}
 	}
 	return participation
+}
+
+func (d *Dependencies) checkAvailability() error {
+	if err := d.CheckReadiness(); err != nil || d.CheckStopping == nil {
+		return err
+	}
+	return d.CheckStopping()
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ func (n *node) checkReadiness() error {
 	switch {
 	case status.HaltCause != nil:
 		return status.HaltCause
+	case n.handover.isRefusing.Load():
+		return errStopping
 	case n.isCatchingUp():
 		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, n.replica.Syncer.GetTarget())
 	case n.getOldProtocol() != 0:
@@ -69,7 +72,7 @@ func (n *node) checkReadiness() error {
 // checkSettling is checkReadiness for a load balancer, which should also avoid a node that is cut off.
 // The API keeps admitting batches in a stall, so that they settle when it ends.
 func (n *node) checkSettling() error {
-	if err := n.checkReadiness(); err != nil || !n.isStalled() {
+	if err := cmp.Or(n.checkReadiness(), n.handover.checkStopping()); err != nil || !n.isStalled() {
 		return err
 	}
 	return errors.New("stalled: no recent block; see zuvaro status")

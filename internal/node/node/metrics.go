@@ -161,10 +161,7 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 		}
 		return time.Until(notAfter).Seconds() / notAfter.Sub(notBefore).Seconds()
 	})
-	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 {
-		view := n.replica.State.GetView()
-		return convertFlag(view.Validators.GetValidator(view.GetProposer(n.replica.GetStatus().Position.Round)).NodeKey == n.home.NodeKey.GetPublicKey())
-	})
+	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 { return convertFlag(n.isProposing()) })
 }
 
 func registerDiskGauges(registry *prometheus.Registry, directory string, isFull bool) {

@@ -85,6 +85,7 @@ type node struct {
 	commits       commitTracker
 	spareCapacity spareCapacity
 	diskForecast  diskForecast
+	handover      handover
 	// startHeight is the last height that the node had at its start.
 	startHeight types.Height
 	// peerSets holds the hashes of the validator sets behind the current peer list.
@@ -103,7 +104,7 @@ func CreateSignerRecord(dataDirectory string) error {
 	return replica.CreateSignerRecord(vfs.OS{}, dataDirectory, store.Options{})
 }
 
-// Run runs the node of home until ctx ends, which is not an error, or until the node halts. A full
+// Run runs the node of home until ctx ends and it has handed over its work, which is not an error, or until the node halts. A full
 // disk stops signing only until space returns.
 func Run(ctx context.Context, home *config.Home, options Options) error {
 	logger := cmp.Or(options.Logger, slog.Default())
@@ -145,8 +146,11 @@ func retryOnFullDisk(ctx context.Context, settings *config.Config, operator *ope
 }
 
 func (n *node) runUntilHalt(parent context.Context) (err error) {
-	ctx, halt := context.WithCancelCause(parent)
+	ctx, halt := context.WithCancelCause(context.WithoutCancel(parent))
 	defer halt(nil)
+	// A node that has not started has nothing to hand over.
+	keepRunning := context.AfterFunc(parent, func() { halt(nil) })
+	defer keepRunning()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.home.Config.Peer.ListenAddress)
 	if err != nil {
 		return err
@@ -186,7 +190,17 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	if protocol := n.getOldProtocol(); protocol != 0 {
 		n.logger.Warn(health.GetUpgradeAdvice(protocol))
 	}
+	keepRunning()
 	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case <-parent.Done():
+			n.handOver(groupContext)
+			halt(nil)
+		case <-groupContext.Done():
+		}
+		return nil
+	})
 	group.Go(func() error { n.network.Run(groupContext); return nil })
 	group.Go(func() error { n.scrubStore(groupContext); return nil })
 	group.Go(func() error { n.runArchiver(groupContext); return nil })

@@ -25,13 +25,14 @@ func (n *node) serveAPI(ctx context.Context) error {
 		SubmitBundle:      n.replica.Mempool.SubmitBundle,
 	})
 	defer batchBundler.Close()
+	n.handover.bundler.Store(batchBundler)
 	n.spareCapacity.isCongested.Store(new(batchBundler.IsCongested))
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index,
 		IsFollower: n.home.ValidatorKey == nil, Statements: n.statements, Replayer: n.newReplayer(),
 		VerifyBatches: n.replica.Signatures.VerifyBatches, Bundler: batchBundler, Evidence: n.replica.Evidence,
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
-		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, GetQuorumDelay: n.prober.GetQuorumDelay,
+		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, CheckStopping: n.handover.checkStopping, GetQuorumDelay: n.prober.GetQuorumDelay,
 		GetValidatorName: n.getValidatorName, Logger: n.logger, Registerer: n.metrics.registry,
 		ProveHistory: n.replica.Syncer.ProveHistory,
 		StatusPage: &api.StatusPage{

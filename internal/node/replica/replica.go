@@ -136,6 +136,7 @@ func (r *Replica) buildComponents() error {
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
+		IsOverloaded:        func() bool { return r.Mempool.IsLagging() && r.Overlay.GetTopology().IsLagging },
 		GetLatestValidators: func() *types.ValidatorSet { return r.LightClient.GetCheckpoint().Validators },
 	}
 	if err := r.configureSigner(&machineConfig); err != nil {

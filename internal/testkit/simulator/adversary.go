@@ -28,6 +28,8 @@ type strategy struct {
 	answerRate float64
 	// overstatementRate is the share of those lies that claim a height above the chain's.
 	overstatementRate float64
+	// lagsToSome makes it answer half of the probes with the claim that it is far behind.
+	lagsToSome bool
 	// forgeryRate is for following a message of a replica with an invalid or corrupted one.
 	forgeryRate float64
 
@@ -251,7 +253,7 @@ func (a *adversary) handleMessage(recipient *node, peer transport.PeerID, payloa
 		// The lowest position lowers the fence most; an unproven high one might stall the recovery.
 		height := types.Height(1)
 		// Any other request is a probe, and a proposer that claims to lag would lose the turns that it needs for its attacks.
-		if asker := c.findNode(peer); asker.isRunning() && asker.replica.GetStatus().IsRecovered {
+		if asker := c.findNode(peer); asker.isRunning() && asker.replica.GetStatus().IsRecovered && (!a.strategy.lagsToSome || c.drawChance(0.5)) {
 			height = c.commits.tip + 1
 		}
 		if c.drawChance(a.strategy.overstatementRate) {

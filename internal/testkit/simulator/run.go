@@ -186,6 +186,7 @@ func drawStrategy(scheduler *simnet.Scheduler) strategy {
 		forgeryRate: drawElement(scheduler, 0, 0, 0, 0.02), exclusionRate: drawElement(scheduler, 0, 0, 0, 0.5),
 		timesOutEarly: scheduler.Random.IntN(8) == 0,
 	}
+	drawn.lagsToSome = drawn.overstatementRate == 0
 	drawn.drawChoices(scheduler)
 	return drawn
 }

@@ -56,6 +56,7 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 	random := scheduler.Random
 	drawn := strategy{isCompliant: true, voteRate: 1, certificateRate: 1, reachRate: 1, proposalRate: 1, answerRate: drawElement(scheduler, 0.0, 1)}
 	drawn.abstainsForOthers, drawn.timesOutEarly, drawn.claimsToBeAhead = random.IntN(3) == 0, random.IntN(3) == 0, random.IntN(2) == 0
+	drawn.lagsToSome = drawn.abstainsForOthers && !drawn.claimsToBeAhead
 	if drawn.drawChoices(scheduler); random.IntN(2) == 0 {
 		drawn.participation = steeringParticipation
 	}

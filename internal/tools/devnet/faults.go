@@ -22,6 +22,7 @@ type Fault struct {
 
 var faultActions = map[string]func(*Devnet, context.Context, ...string) error{
 	"kill":      (*Devnet).Kill,
+	"stop":      (*Devnet).Stop,
 	"restart":   (*Devnet).Restart,
 	"pause":     func(d *Devnet, _ context.Context, names ...string) error { return d.Pause(names...) },
 	"resume":    func(d *Devnet, _ context.Context, names ...string) error { return d.Resume(names...) },
@@ -66,7 +67,7 @@ func CheckFaults(faults []Fault, validators []tablefile.Validator) error {
 				return fmt.Errorf("%s at offset_ms %d: no validator is named %q", fault.Action, fault.Offset.Milliseconds(), name)
 			case fault.Action == "wipe" && wasRunning:
 				return fmt.Errorf("wipe at offset_ms %d: %s is running; add a kill before it", fault.Offset.Milliseconds(), name)
-			case fault.Action == "kill" || fault.Action == "restart":
+			case fault.Action == "kill" || fault.Action == "stop" || fault.Action == "restart":
 				isRunning[name] = fault.Action == "restart"
 			}
 		}
