@@ -98,15 +98,16 @@ func TestLargestCycleCanBeCancelledAndSettled(t *testing.T) {
 	requireEqual(t, "last leg", partial.GetOutcome(last), result.Results.GetOutcome(last))
 }
 
-// An approval stores all legs again, and has the work of a small action.
-func TestApprovalsOfCyclesInOneBlockAreBounded(t *testing.T) {
+// Each handles all legs, and has the work of a small action.
+func TestApprovalsAndCancellationsOfCyclesInOneBlockAreBounded(t *testing.T) {
 	c := newFundedChain(t, 0)
 	c.commit(c.signMandate(getUSD(1), 100, farDeadline), c.signSmallCycle("cycle", 60))
+	cancellation := c.signAs(0, "cancel", &action.CancelInstruction{Reference: "cycle"})
 	var approvals []*types.Batch
 	for range 10 {
 		approvals = append(approvals, c.signApproval(0, c.newReference(), c.getReport(0, "cycle")))
 	}
-	requireEqual(t, "statuses", fmt.Sprint(countStatuses(map[types.Status]int{}, c.commit(approvals...), types.ActionOutcome)), "map[limit_exceeded:2 approved:8]")
+	requireEqual(t, "statuses", fmt.Sprint(countStatuses(map[types.Status]int{}, c.commit(append(approvals, cancellation)...), types.ActionOutcome)), "map[limit_exceeded:3 approved:8]")
 }
 
 // The credits sum to 2^64, which is 0 in 64 bits.

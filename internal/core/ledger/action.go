@@ -8,7 +8,7 @@ import (
 )
 
 // maxCostlyActions bounds one firm's actions in one block whose cost their size does not bound: enactments and rotations, which
-// verify signatures that Parameters.MaxBlockSignatures does not count, and approvals of cycles, which store all legs again.
+// verify signatures that Parameters.MaxBlockSignatures does not count, and approvals and cancellations of cycles.
 const maxCostlyActions = 8
 
 // Refusal is why an action changed nothing. Only Status is replicated.
@@ -154,7 +154,7 @@ func (e *actionExecution) countCostlyAction() *Refusal {
 		e.costlyActionCounts = map[types.FirmID]int{}
 	}
 	if e.costlyActionCounts[e.signer.Firm]++; e.costlyActionCounts[e.signer.Firm] > maxCostlyActions {
-		return newRefusal(types.StatusLimitExceeded, "a firm may submit %d proposals, rotations and approvals of cycles in one block", maxCostlyActions)
+		return newRefusal(types.StatusLimitExceeded, "a firm may submit %d proposals, rotations, and approvals and cancellations of cycles in one block", maxCostlyActions)
 	}
 	return nil
 }

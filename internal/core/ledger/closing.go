@@ -14,6 +14,8 @@ const (
 	// A firm's equal share of blockLegBudget is within these bounds.
 	minFirmLegBudget = 32
 	maxFirmLegBudget = 8192
+	// maxPhaseLegCount bounds the results also if dozens of firms each exceed their share by a cycle.
+	maxPhaseLegCount = 4 * blockLegBudget
 )
 
 // legBudget counts the legs of one phase. No other firm can use a firm's share. Beyond it, a firm may use what the others have left.
@@ -25,7 +27,7 @@ type legBudget struct {
 
 // canStart reports whether the phase may start another instruction for firm.
 func (b *legBudget) canStart(firm types.FirmID) bool {
-	return b.firmCounts[firm] < b.share || (b.firmCounts[firm] < maxFirmLegBudget && b.totalCount < blockLegBudget)
+	return (b.firmCounts[firm] < b.share && b.totalCount < maxPhaseLegCount) || (b.firmCounts[firm] < maxFirmLegBudget && b.totalCount < blockLegBudget)
 }
 
 func (b *legBudget) chargeLegs(firm types.FirmID, count int) {

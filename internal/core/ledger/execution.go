@@ -32,6 +32,8 @@ type Execution struct {
 	scheme           types.Scheme
 	// costlyActionCounts counts each firm's actions toward maxCostlyActions.
 	costlyActionCounts map[types.FirmID]int
+	// cycleActionLegCount counts the legs of the cycles that actions have approved or cancelled.
+	cycleActionLegCount int
 }
 
 // executionBuffers is the memory that each committed execution passes to the next.

@@ -271,6 +271,21 @@ func (e *actionExecution) checkOpen(instruction *Instruction, isPermitted func(*
 	return nil
 }
 
+// countCycleAction bounds the approvals and cancellations of cycles in one block. Each handles all legs, for the work of a small action.
+func (e *actionExecution) countCycleAction(instruction *Instruction) *Refusal {
+	if instruction.Kind != CycleInstruction {
+		return nil
+	}
+	if e.cycleActionLegCount >= maxPhaseLegCount {
+		return newRefusal(types.StatusLimitExceeded, "the approvals and cancellations of this block already have %d legs of cycles", e.cycleActionLegCount)
+	}
+	refusal := e.countCostlyAction()
+	if refusal == nil {
+		e.cycleActionLegCount += len(instruction.Legs)
+	}
+	return refusal
+}
+
 func (e *actionExecution) approveInstruction(instruction *Instruction) *Refusal {
 	firm := e.signer.Firm
 	if refusal := e.checkOpen(instruction, func(found *Instruction) bool { return found.isApprover(firm) || found.IsAllegedAgainst(firm) }); refusal != nil {
@@ -279,10 +294,8 @@ func (e *actionExecution) approveInstruction(instruction *Instruction) *Refusal 
 	if e.status = types.StatusApproved; instruction.IsAllegedAgainst(firm) {
 		return e.affirmTrade(instruction)
 	}
-	if instruction.Kind == CycleInstruction {
-		if refusal := e.countCostlyAction(); refusal != nil {
-			return refusal
-		}
+	if refusal := e.countCycleAction(instruction); refusal != nil {
+		return refusal
 	}
 	approved := instruction.clone()
 	approved.Approvals = e.directory.addApproval(instruction.Approvals, e.signer, true)
@@ -304,6 +317,9 @@ func (e *actionExecution) cancelInstruction(instruction *Instruction) *Refusal {
 	refusal := e.checkOpen(instruction, func(found *Instruction) bool {
 		return found.Firm == firm || found.isApprover(firm) || (found.Match != nil && found.Counterparty == firm)
 	})
+	if refusal == nil {
+		refusal = e.countCycleAction(instruction)
+	}
 	if refusal == nil {
 		e.status = types.StatusWithdrawn
 		e.endInstruction(instruction, types.StatusWithdrawn)

@@ -14,7 +14,7 @@ const (
 	// maxCommitObjectBytes bounds a commitProof without results: two contexts and three certificates.
 	maxCommitObjectBytes = 4 << 10
 	// maxResultsBytes bounds encoded results. They are tiny for transfers, but the rows of posted groups
-	// make them up to 2.5 times as large as the slices.
+	// make them up to 2.5 times as large as the slices. In protocol 4 the ledger's budgets bound the legs that a block ends.
 	maxResultsBytes = 3 * types.MaxBlockBytesLimit
 	// maxEvidenceSectionBytes bounds types.MaxBlockEvidence entries with the largest bitmaps, and
 	// maxEvidenceContextsBytes the contexts that the rare evidence of a denied handover adds.
