@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
 func TestResendLeavesTheOperatorOfASilentNode(t *testing.T) {
@@ -50,10 +52,11 @@ func TestRequestLeavesASilentOperatorAsSoonAsAProbeFindsIt(t *testing.T) {
 	})
 }
 
-func TestSilentNodeDoesNotTakeDownASiblingWithOpenRequests(t *testing.T) {
+func TestSilentNodeDoesNotTakeDownASiblingThatHasJustAnswered(t *testing.T) {
 	pool := &nodePool{nodes: []*node{newMeasuredNode("own", 1), newMeasuredNode("own", 1), newMeasuredNode("own", 1), new(node)}}
 	busy, idle := pool.nodes[1], pool.nodes[2]
-	busy.openRequestCount.Add(1)
+	busy.statusTime = time.Now().Add(time.Hour)
+	idle.openRequestCount.Add(1)
 	if pool.markSilent(pool.nodes[0]); !busy.isHealthy() || !pool.nodes[3].isHealthy() || idle.isHealthy() || !idle.needsProbe.Load() {
 		t.Errorf("expected only the idle sibling to be down until its next probe")
 	}
@@ -79,4 +82,20 @@ func TestFirmsWithoutOwnNodesSpreadOverOtherNodesByTheirWork(t *testing.T) {
 	if count := len(listSelectedNodes(0, 4*workPerForeignNode)); count != 6 {
 		t.Errorf("a large firm uses %d nodes, expected 6", count)
 	}
+}
+
+func TestNodeThatReturnsFromAnOutageGetsNoBatchesAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for outage, expected := range map[time.Duration]bool{time.Second: false, 15 * time.Second: true} {
+			n := new(node)
+			n.markDown(0)
+			time.Sleep(outage)
+			if n.recordStatus(&zuvarov1.GetStatusResponse{IsReady: true}, 0, 0); !n.isHealthy() || n.isAvoidedAsEntry() != expected {
+				t.Errorf("after %s the node has isHealthy = %t and isAvoidedAsEntry = %t", outage, n.isHealthy(), n.isAvoidedAsEntry())
+			}
+			if time.Sleep(returnPenalty); n.isAvoidedAsEntry() {
+				t.Errorf("after %s the node stays avoided", outage)
+			}
+		}
+	})
 }

@@ -17,6 +17,8 @@ const (
 	slowProbeFactor = 10
 	// Every node gets initialProbeCount probes. The first includes the handshakes, which are no part of its round trip.
 	initialProbeCount = 3
+	// A tick starts at most maxInitialProbeCount of those, own nodes first, so that the handshakes do not delay the first batches.
+	maxInitialProbeCount = 64
 	// probeTimeout bounds a probe, and the fetch of a commit that it announced.
 	probeTimeout = 3 * time.Second
 )
@@ -77,14 +79,20 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 		selected = append(selected, c.pool.nodes[tickCount/slowProbeFactor%len(c.pool.nodes)])
 	}
 	uploadDelay := max(time.Until(c.pool.uploadDeadline.getTime()), 0)
-	for n, probe := range probes {
+	initialCount := 0
+	for _, n := range c.pool.nodes {
+		probe := probes[n]
+		isNeeded := slices.Contains(selected, n) || n.openRequestCount.Load() > 0 || n.needsProbe.Load() || (includesDownNodes && !n.isHealthy())
 		switch {
 		case !probe.startTime.IsZero():
 			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getSilenceLimit(n)-probeInterval/10 {
 				c.pool.markSilent(n)
 			}
 		case uploadDelay > slowProbeFactor*probeInterval && tickCount%slowProbeFactor != 0:
-		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.openRequestCount.Load() > 0 || n.needsProbe.Load() || (includesDownNodes && !n.isHealthy()):
+		case isNeeded || (probe.count < initialProbeCount && initialCount < maxInitialProbeCount):
+			if !isNeeded {
+				initialCount++
+			}
 			n.needsProbe.Store(false)
 			probe.startTime = time.Now().Add(uploadDelay)
 			claimedHeight := probe.claimedHeight

@@ -29,6 +29,8 @@ const (
 	downMemory = 5 * time.Second
 	// entryPenalty applies to a node that answers, but refuses or withholds batches.
 	entryPenalty = 30 * time.Second
+	// returnPenalty applies to a node that was down for longer. It answers before it has its links and relay trees again.
+	returnPenalty = 3 * time.Second
 
 	tokenRenewalInterval = credential.RecommendedLifetime / 5
 )
@@ -172,6 +174,13 @@ func (n *node) mayBeHealthy() bool {
 	return !n.isDown || min(time.Since(n.avoidUntil), time.Since(n.statusTime)) > downMemory
 }
 
+// hasJustAnswered holds at any time for a healthy node that is probed.
+func (n *node) hasJustAnswered() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return time.Since(n.statusTime) <= n.getRoundTrip()+probeInterval
+}
+
 func (n *node) avoidAsEntry() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -224,7 +233,11 @@ func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight t
 		n.lagTarget, n.lagStart = verifiedHeight, now
 	}
 	isLagging := height < n.lagTarget && now.Sub(n.lagStart) >= maxLag
-	n.setDown(!status.GetIsReady() || isLagging || now.Before(n.avoidUntil))
+	isDown := !status.GetIsReady() || isLagging || now.Before(n.avoidUntil)
+	if n.isDown && !isDown && now.Sub(n.downTime) > returnPenalty && n.avoidAsEntryUntil.Before(now.Add(returnPenalty)) {
+		n.avoidAsEntryUntil = now.Add(returnPenalty)
+	}
+	n.setDown(isDown)
 }
 
 // setDown requires the mutex.

@@ -107,14 +107,14 @@ func (p *nodePool) getHedgeDelay() time.Duration {
 func (p *nodePool) getAllNodes() []*node { return p.nodes }
 
 // markSilent marks n down. The other nodes of its operator may share its machine or site, and finding each of them silent
-// in turn would take seconds. So those that no probe watches are down too, until they have answered one.
+// in turn would take seconds. So those that have not just answered a probe are down too, until they do.
 func (p *nodePool) markSilent(n *node) {
 	wasHealthy := n.isHealthy()
 	if n.markDown(0); !wasHealthy {
 		return
 	}
 	for _, sibling := range p.nodes {
-		if n.Firm != "" && sibling.Firm == n.Firm && sibling.openRequestCount.Load() == 0 && sibling.isHealthy() {
+		if n.Firm != "" && sibling.Firm == n.Firm && !sibling.hasJustAnswered() && sibling.isHealthy() {
 			sibling.markDown(0)
 			sibling.needsProbe.Store(true)
 		}

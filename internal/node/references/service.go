@@ -43,6 +43,8 @@ type Service struct {
 	queues  map[requester]map[queueKey]*peerQueue
 	// askTimes has, for each peer that has not responded since, when it was first asked.
 	askTimes map[transport.PeerID]time.Time
+	// responseTimes has when each validator last responded to an open request.
+	responseTimes map[transport.PeerID]time.Time
 }
 
 // NewService returns a service, which the caller must close before the index.
@@ -51,7 +53,8 @@ func NewService(config Config) *Service {
 		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: newLookupSlots(),
 		getFollowerGroup: config.Local.State.GetFollowerGroup,
 		// A random first id keeps a late answer from matching a request that was made after a restart.
-		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{}, askTimes: map[transport.PeerID]time.Time{},
+		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{},
+		askTimes: map[transport.PeerID]time.Time{}, responseTimes: map[transport.PeerID]time.Time{},
 	}
 	s.lifetime, s.stopWorkers = context.WithCancel(context.Background())
 	return s
@@ -92,6 +95,7 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 	if open := s.lookups[id]; open != nil {
 		if firm, isAsked := open.unansweredPeers[peer]; isAsked {
 			delete(open.unansweredPeers, peer)
+			s.responseTimes[peer] = time.Now()
 			open.responses <- response{peer: peer, firm: firm, isAnswer: kind == answerKind, body: body}
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	hedgeDelay, answerTime = 250 * time.Millisecond, 100 * time.Millisecond
 	// After silenceMemory a silent validator is tried again. Its response may have been lost with a link.
 	silenceMemory = 30 * time.Second
+	// For responseMemory a witness counts as one that answers.
+	responseMemory = 2 * time.Second
 	// nearTolerance is how much longer than that of the furthest needed witness the round trip of another may be.
 	nearTolerance = 15 * time.Millisecond
 )
@@ -68,7 +70,18 @@ func (s *Service) selectWitnesses(candidates []*types.Validator, rule *types.Wit
 	slices.SortStableFunc(candidates, func(a, b *types.Validator) int {
 		return cmp.Compare(rule.GetFirmPower(b.Firm), rule.GetFirmPower(a.Firm))
 	})
-	return candidates[:countNeededWitnesses(candidates, rule)]
+	count := countNeededWitnesses(candidates, rule)
+	// A witness that has not responded lately may have failed together with the firm's validators.
+	if index := slices.IndexFunc(candidates[:count], s.isUntried); index >= 0 {
+		count = 1 + countNeededWitnesses(slices.Delete(slices.Clone(candidates), index, index+1), rule)
+	}
+	return candidates[:count]
+}
+
+func (s *Service) isUntried(validator *types.Validator) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.responseTimes[validator.NodeKey]) > responseMemory
 }
 
 // countNeededWitnesses returns the length of the shortest prefix of candidates that meets rule, or of all if none does.

@@ -33,7 +33,7 @@ func TestWitnessesAreTheLargestFirmsWithinTheShortestSufficientRoundTrip(t *test
 	}
 	rule := types.NewWitnessRule(chaintest.Must(types.NewValidatorSet(validators)), nil)
 	synctest.Test(t, func(t *testing.T) {
-		service := &Service{config: Config{Network: network}, askTimes: map[transport.PeerID]time.Time{}}
+		service := &Service{config: Config{Network: network}, askTimes: map[transport.PeerID]time.Time{}, responseTimes: map[transport.PeerID]time.Time{}}
 		expectWitnesses := func(expected ...int) {
 			t.Helper()
 			var indexes []int
@@ -44,12 +44,16 @@ func TestWitnessesAreTheLargestFirmsWithinTheShortestSufficientRoundTrip(t *test
 				t.Errorf("witnesses = %v, expected %v", indexes, expected)
 			}
 		}
+		expectWitnesses(3, 4, 2, 1)
+		for _, candidate := range candidates {
+			service.responseTimes[candidate.NodeKey] = time.Now()
+		}
 		expectWitnesses(3, 4)
 		service.askTimes[candidates[3].NodeKey] = time.Now()
 		time.Sleep(hedgeDelay)
 		expectWitnesses(4, 2, 5)
 		time.Sleep(silenceMemory)
-		expectWitnesses(3, 4)
+		expectWitnesses(3, 4, 2, 1)
 	})
 }
 

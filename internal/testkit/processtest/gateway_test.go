@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -29,7 +30,7 @@ type gatewayProcess struct {
 }
 
 func startGateway(t *testing.T, devnetDirectory, firm string) *gatewayProcess {
-	command := devnettest.NewCommand(t, "gateway", "--devnet", devnetDirectory, "--firm", firm, "--agents", gatewayAgentsPath,
+	command := devnettest.NewCommand(t, "gateway", "--devnet", devnetDirectory, "--firm", firm,
 		"--token-file", writeTemporaryFile(t, "tokens", gatewayToken), "--listen", "127.0.0.1:0", "--timeout", devnettest.StartTimeout.String())
 	output, err := command.StdoutPipe()
 	requireNoError(t, err)
@@ -76,6 +77,7 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 	t.Parallel()
 	options := devnettest.NewInitOptions(t, 4)
 	options.Overrides = append(options.Overrides, "index.statements=true")
+	options.BICs, options.DefaultAccounts = map[string]string{"firm00": "AAAAGB2LXXX", "firm01": "BBBBUS33XXX"}, []types.AccountID{101, 201}
 	cluster := devnettest.Start(t, options)
 	sample, err := os.ReadFile(gatewaySamplePath)
 	requireNoError(t, err)
@@ -152,6 +154,13 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 			t.Errorf("the report has %d entries, %d with the UETR; expected %d and 2:\n%s", entryCount, uetrCount, paymentCount+3, report)
 		}
 	}
+
+	// A message names the payee and no account, so it is still a repeat after the payee has chosen another.
+	devnettest.Run(t, 0, "account", "set-default", "202", "--firm", "firm01", "--devnet", cluster.Directory)
+	payer = startGateway(t, cluster.Directory, "firm00")
+	payer.expectAnswer(messagesPath, string(sample), "<TxSts>ACCC<")
+	payer.expectAnswer(messagesPath, editSample("1250.00", "1250.01"), "<TxSts>RJCT<", "AM05")
+	devnettest.Run(t, 0, "transfer", "submit", gatewaySamplePath, "--devnet", cluster.Directory)
 }
 
 // checkWaitingPayments settles nothing. The sample payment must have settled.
