@@ -12,7 +12,7 @@ import (
 // In a large set, probes from everyone would cost a running proposer its round. So only the committee probes at first, and
 // reports a silent proposer to the groups. Each validator then probes that one itself: a report alone ends no round.
 
-// SilenceReport says that the validator with Index in the set of Height has not answered the committee's probes.
+// SilenceReport says that the validator with Index in the set of Height is silent or far behind.
 type SilenceReport struct {
 	Height types.Height
 	Index  uint16
@@ -44,7 +44,7 @@ func (p *prober) watchProposers() {
 	}
 }
 
-// reportSilence reports the coming proposers whose answer is overdue, or whose link is down.
+// reportSilence reports the coming proposers whose answer is overdue or shows that they lag, or whose link is down.
 func (p *prober) reportSilence(now time.Duration) {
 	if now < p.silence.reportAt {
 		return
@@ -53,7 +53,7 @@ func (p *prober) reportSilence(now time.Duration) {
 	for _, index := range p.listComingProposers() {
 		probe, isPending := p.pending[p.getPeer(index)]
 		switch dueAt := probe.firstSentAt + p.getReportDelay(index); {
-		case p.silence.isReported[index] || (!isPending && p.isReachable(index)):
+		case p.silence.isReported[index] || (!isPending && p.isReachable(index) && !p.reachability.isLagging(index)):
 		case isPending && now < dueAt:
 			p.silence.reportAt = min(p.silence.reportAt, dueAt)
 		default:
