@@ -1,0 +1,166 @@
+# Sets of more than 256 validators
+
+**Problem.** 1,000 validators had a p99 of 1.28 s on 200 machines, and collapsed on 999 machines of one core. A UDP probe that does not use
+Zuvaro, on 260 such machines, shows what that network does to a pair that has been silent for 30 s. It lost no packet.
+
+| Round trips, ms | Idle path: median; slowest | In use: median; slowest |
+|---|---|---|
+| One pair | 32; 47 | 2; 6 |
+| One machine to 259 | 255; 521 | 10; 20 |
+| 259 to one machine | 240; 590 | 6; 22 |
+
+So a machine sets up about 500 paths a second. Each height made about seven new validators exchange messages with all others: the proposer,
+three collectors of votes, those of the confirms, and the next reporter of presence. With 1,000 machines each needs 2 s.
+[docs/large-sets.md](../docs/large-sets.md) has the rules that resulted. They all follow from one: **nothing makes everyone write to one new peer.**
+
+## Options for the votes
+
+| Option | Result |
+|---|---|
+| Keep every link in use, or open the next heights' links ahead | Not built. A collector would still handle 2,000 messages a step on one core, and a validator would use hundreds of links |
+| Fixed flat collectors | Not built, for the same 2,000 messages, and three faulty ones would delay every height |
+| One rotating sub-collector for each group | [Built earlier](votes.md#aggregation-tree): a silent one took its group out of the step |
+| Votes up the relay trees | Not built: nodes do not agree on those trees, so sums could overlap, and each level would wait |
+| Aggregators send their sums straight to all other aggregators | Not built. One hop fewer, but about 1,200 messages a height for each of 96 validators. With only one aggregator of each group as recipient, 30% faulty leave 49% of the votes |
+| **Groups with three aggregators each, and collectors that take turns within a committee of 12** | Chosen |
+
+The groups add a hop to each step and ignore distance, so sets of up to 256 keep the flat collectors.
+
+## The first version, and what it left out
+
+Commit `4c0dabd` built the groups. 1,000 validators on 880 one-core machines then had a p99 of 1.30 s at 15,000 transfers a second, in the worst of three runs.
+It had no fault, tripled all timeouts, and turned off the probes and the rule against censors. In its simulator, flat collectors had a p99 of 8.2 s and the groups 1.13 s.
+Its **wrong guess** was that the groups suffice: on real machines, offers, pulls and health probes still made 3,800 messages for each validator and height.
+
+This version differs in the following.
+
+| Change | Why |
+|---|---|
+| One tally takes single votes and sums, and picks the largest disjoint ones first | It replaces a second tally and a second collector. A fallback collector can complete a faulty aggregator's partial sum with single votes, and complaints are summed by the same code |
+| Aggregators are drawn by power every 2 minutes, instead of three fixed indexes | 96 chosen validators, a tenth of the set, could have forced every height onto the slow path |
+| An aggregator sums only the value that it knows from the proposal or the polka | A collector keeps one sum of each sender, so a member's vote for another value could have displaced its group |
+| The timers add half a round trip and 60 ms to a round trip, instead of tripling | A silent proposer would cost 1.2 s before anything else |
+| Probes, offers and direct copies exist again | See below |
+
+Two invalid votes can cancel out and pass as one firm's aggregate. If a sum later displaces one of them, every aggregate fails. So a failed aggregate of verified votes makes them suspects again.
+
+## A tenth cut off
+
+Simulated with `--tunnels` (0.15 ms a message and 3 ms an idle path), one core a validator, 2.6 ms a pairing check, and the processor time of 30,000 transfers a second.
+The load itself is 30 to 50 bundles a second, from entry nodes that are drawn by power. An *aimed* cut includes the next proposer, three collectors of one height and a root.
+The p99 is scaled to a run of 60 s.
+
+| 300 validators, aimed cut, one seed; each row includes those above it | p99; slowest |
+|---|---|
+| Groups alone. Three lost rounds of 1.1 to 1.5 s each; 235 validators offered bundles to one proposer, and 182 pulled from another | 2.55; 3.08 s |
+| The committee probes and reports; offers, direct copies and pulls stay off the proposer. This row also has the small sets' changes to probes and timers | 1.34; 2.00 s |
+
+| 300 validators, 15% cut off, aimed, eight seeds | Slowest batch: median; worst |
+|---|---|
+| An entry node sends the proposer a bundle only after two blocks have omitted it | 2.7; 3.3 s |
+| Also once the proposer has streamed for 240 ms without it | 1.9; 2.7 s |
+
+**Wrong guess:** that the trees' own retries make the direct copies needless. After a root vanishes, its successor serves only a part of the tree for a second or two.
+A bundle then comes back to its entry node without reaching the proposer. The worst seed had lost three of the six roots.
+
+| 1,000 validators, a tenth cut off, 12 s measured | Time of the cut in its height | Lost rounds | p99; slowest |
+|---|---|---|---|
+| At random | 0.1 s | 1 | 1.12; 1.35 s |
+| Aimed | 0.3 s | 4 | 1.34; 1.74 s |
+| Aimed | 0.55 s | 1 | 1.50; 3.02 s |
+| Aimed | 0.95 s | 2 | 1.51; 1.83 s |
+
+The p99 of the 12 s alone was 1.2 to 1.9 s. The chain records the tenth as absent after about 10 s.
+
+**Probes.** A probe from everyone costs a running proposer 2 s, so a false alarm would itself lose the round.
+
+| Option | Result |
+|---|---|
+| None | A silent proposer's round ends 0.5 s after its block was due, and the next one then streams and executes a backlog of 1.7 s |
+| A validator times out when its aggregators do | Not built. With 30% abstaining, the members of two faulty aggregators could end any honest round |
+| The committee vouches for a running proposer | Not built. It adds a message to most heights with sparse load, and covers only the current round |
+| **The committee reports a silent one, and everyone then probes it** | Chosen. A report ends no round, and costs nothing without a fault. A proposer that vanished a height earlier costs no time |
+
+The committee first reported after 160 ms. With all its paths idle at once, as after a change of epoch, its probes waited behind its own 96 new paths, and 984 validators
+probed a running proposer. A later proposer now has 460 ms. That a proposer which is catching up is reported too has no measurement.
+
+**Censors.** A complaint needs a quorum that has offered the bundle.
+
+| Option | Result |
+|---|---|
+| No rule, as in `4c0dabd` | A censor keeps all its turns |
+| Members offer to their aggregators, and rely on them | Not built. Each offers only a firm's oldest bundle, so members could complain about one that an honest proposer never saw |
+| **Offers go only to a firm whose earlier block omitted a bundle** | Chosen. Complaints keep their exact basis, and each censoring firm has one more turn in 4,096 heights |
+
+With a random 30% of the power proposing empty blocks, the p99 of the first 30 s was 2.8 s at 300 validators.
+
+## Growth with the validator count
+
+Simulated as above, without a fault, for 10 s. Messages count both directions, and links are the peers that a validator sent to. Each cell is the median and the maximum over the validators.
+
+| Validators | p99 | Messages a height | Links | Processor time a height |
+|---|---|---|---|---|
+| 200, flat | 1.15 s | 199; 369 | 62; 199 | 253; 257 ms |
+| 256, flat | 1.20 s | 199; 412 | 60; 255 | 248; 253 ms |
+| 300 | 1.10 s | 203; 506 | 12; 89 | 277; 297 ms |
+| 500 | 1.12 s | 200; 793 | 12; 126 | 264; 292 ms |
+| 1,000 | 1.16 s | 199; 924 | 12; 170 | 272; 302 ms |
+
+About 240 ms of the processor time is the transfers, whose count varies by a tenth between the runs.
+
+Real processes on one machine of 32 cores, each with `GOMAXPROCS=1`, 500 transfers a second and blocks of 2 s, so that 600 fit. One run of 40 s each; no round was lost, and the model check passed.
+
+| Validators | Start to commits | p99 | Messages a height | Of them consensus | Links busy in 30 s | Processor time a height | Memory |
+|---|---|---|---|---|---|---|---|
+| 200, flat | 13 s | 2.20 s | 435; 1,029 | 66; 617 | 199; 199 | 66; 116 ms | 95 MB |
+| 256, flat | 12 s | 2.16 s | 433; 1,224 | 64; 777 | 255; 255 | 59; 94 ms | 97 MB |
+| 300 | 15 s | 2.36 s | 314; 820 | 21; 543 | 25; 146 | 59; 103 ms | 101 MB |
+| 400 | 24 s | 2.32 s | 331; 959 | 21; 613 | 23; 173 | 53; 104 ms | 109 MB |
+| 600 | 55 s | 2.80 s | 298; 984 | 21; 714 | 23; 195 | 57; 99 ms | 125 MB |
+| 600, a tenth paused | 52 s | 2.52 s | 292; 816 | 22; 508 | 27; 191 | 51; 87 ms | 124 MB |
+
+The 600 saturate that machine at each commit. The median validator's cost does not grow, and the busiest one's, a member of the committee, grows with the square root.
+
+**Roofline.** Without a fault the wait is 0.99 s for the cut, and three vote steps of four hops and up to four pairing checks each: an estimated 1.07 s against the simulated 1.16 s.
+The rest is probably the last slice's execution, and the 96 messages that a collector receives and sends in turn.
+
+## Other traffic
+
+| Message | Growth before | Now |
+|---|---|---|
+| Handshakes at a start | A million at once | 33 dials a second. A redial is slow only for an idle peer, or a healed partition would leave a validator without its aggregators for 30 s |
+| Pings | 10 a second, each over an idle path; everyone every 5 s in a stall | A sample of 24. Its median counts, because 30% faulty hold a third of a random sample in about a third of the draws |
+| Diagnosis of a stall | Everyone probes everyone every 30 s | Only on an operator's request |
+| Fence of a new chain | Everyone tells everyone every 500 ms until all are linked | 32 peers each time |
+| Roles in the trees | A new root, and each lagging validator, tells everyone at once | Paced; only neighbours hear of lag. With 90% lagging, the trees then did not settle in 3 s, so every third rank stays a relay |
+| Evidence | Everyone tells the proposers; after a lost round everyone forwards its prevote to everyone | Fixed neighbours, a sample, and the signer's group |
+| Linearizable read | Up to 50 queries a second, each to a quorum | About 6 at 1,000 validators. Still linear: only a fresh answer of a quorum proves that a node is current |
+| Catch-up, shards, attestations | A few peers at a time | Unchanged |
+
+## Accountability at 1,000 validators
+
+Simulated, one run each.
+
+| Case | Result |
+|---|---|
+| Two conflicting votes at two nodes outside the signer's group | Committed after 3 heights |
+| One node is shown a fork | Every node has the proof after 1.0 s |
+| A third of the validators sends 27,000 permutations of 60 offenses a second | p99 1.21 s against 1.16 s; no lost round |
+| A member of the committee gets 25,000 old votes in a second, with 30 conflicts | p99 1.14 s; no lost round |
+
+6,000 seeds of random faults, with groups forced on sets of 4 to 7 and an adversary that sends forged, overlapping and foreign sums and false reports, broke no promise. Nor did 200 seeds that check the fair schedule.
+Two seeds failed the audit itself, which took a vote that left its signer only inside a later certificate for a late signature.
+
+## What remains
+
+| Case, simulated with 300 validators | p99 |
+|---|---|
+| 30% of the power relays no block data | 1.25 s |
+| A tenth is cut off for 8 s, and returns | 1.09 s |
+| The processor time of 100,000 transfers a second, 84% of each core, and a tenth cut off | 1.24 s |
+| Sites 80 to 200 ms apart | 1.38 s |
+| The same, with an aimed cut | **3.0 s**, scaled to 60 s |
+| 30% of the machines are too slow for the load | **4.0 and 5.4 s** in two seeds; their own entry nodes and turns are late |
+
+Between continents each vote step crosses twice, and the report adds a third crossing to the probe. Collectors at each site would save one; that was not built.
+A group whose three aggregators all vanish lags until those links close after 4 s, which a random tenth does to about one group in 1,000.
