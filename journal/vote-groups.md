@@ -135,7 +135,8 @@ The rest is probably the last slice's execution, and the 96 messages that a coll
 | Roles in the trees | A new root, and each lagging validator, tells everyone at once | Paced; only neighbours hear of lag. With 90% lagging, the trees then did not settle in 3 s, so every third rank stays a relay |
 | Evidence | Everyone tells the proposers; after a lost round everyone forwards its prevote to everyone | Fixed neighbours, a sample, and the signer's group |
 | Linearizable read | Up to 50 queries a second, each to a quorum | About 6 at 1,000 validators. Still linear: only a fresh answer of a quorum proves that a node is current |
-| Catch-up, shards, attestations | A few peers at a time | Unchanged |
+| Reference lookups and attestations | Everyone, after 750 ms without an answer | 32 further validators at a time |
+| Catch-up and shards | A few peers at a time | Unchanged |
 
 ## Accountability at 1,000 validators
 

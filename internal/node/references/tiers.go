@@ -19,6 +19,8 @@ const (
 	responseMemory = 2 * time.Second
 	// nearTolerance is how much longer than that of the furthest needed witness the round trip of another may be.
 	nearTolerance = 15 * time.Millisecond
+	// In a set above transport.MaxDirectFanout, the last tiers are divided into tiers of largeSetTierSize.
+	largeSetTierSize = 32
 )
 
 // listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own, unless one of those is silent; its
@@ -49,7 +51,14 @@ func (s *Service) listTiers(count *responders) [][]*types.Validator {
 	}
 	witnesses := s.selectWitnesses(assigned, count.rule)
 	assigned = slices.DeleteFunc(assigned, func(validator *types.Validator) bool { return slices.Contains(witnesses, validator) })
-	tiers := [][]*types.Validator{first, append(witnesses, own...), assigned, unassigned}
+	tiers := [][]*types.Validator{first, append(witnesses, own...)}
+	for _, tier := range [][]*types.Validator{assigned, unassigned} {
+		if validators.GetCount() > transport.MaxDirectFanout {
+			tiers = slices.AppendSeq(tiers, slices.Chunk(tier, largeSetTierSize))
+		} else {
+			tiers = append(tiers, tier)
+		}
+	}
 	return slices.DeleteFunc(tiers, func(tier []*types.Validator) bool { return len(tier) == 0 })
 }
 

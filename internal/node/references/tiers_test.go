@@ -67,3 +67,17 @@ func TestOneSilentValidatorEndsTheWaitForItsFirm(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeSetIsAskedInSmallTiers(t *testing.T) {
+	const firmCount, validatorCount = 40, 400
+	scripts := map[types.FirmID]script{}
+	for firm := range types.FirmID(firmCount) {
+		scripts[firm] = isSilent
+	}
+	service := newScriptedNetworkOfFirms(firmCount, validatorCount, scripts).service
+	count := service.newResponders(0)
+	tiers := service.listTiers(&count)
+	if askedCount := len(slices.Concat(tiers...)); askedCount != validatorCount || slices.ContainsFunc(tiers, func(tier []*types.Validator) bool { return len(tier) > largeSetTierSize }) {
+		t.Errorf("%d tiers have %d validators, expected all %d in tiers of at most %d", len(tiers), askedCount, validatorCount, largeSetTierSize)
+	}
+}
