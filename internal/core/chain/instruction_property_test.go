@@ -75,7 +75,7 @@ func (d *randomDesk) drawAction(firm types.FirmID) (types.FirmID, action.Action)
 	case kind == 8:
 		return firm, &action.SetDailyThreshold{Asset: chaintest.USD, Amount: []types.Amount{300, 1500, types.MaxAmount}[d.random.IntN(3)]}
 	case kind == 9:
-		return firm, &action.SetKeys{Keys: []types.FirmKey{newFirmKey(100+uint64(firm), types.AllRoles*types.Roles(min(d.random.IntN(3), 1)))}}
+		return firm, &action.SetKeys{Keys: []types.FirmKey{newFirmKey(100+uint64(firm), types.AllRoles*types.Roles(d.random.IntN(2)))}}
 	case kind == 10 || len(open) == 0:
 		return 0, []action.Action{&action.Mint{Movement: moveUSD(getUSD(firm), 20)}, &action.Burn{Movement: moveUSD(0, 60)}}[d.random.IntN(2)]
 	}
@@ -89,7 +89,7 @@ func (d *randomDesk) drawAction(firm types.FirmID) (types.FirmID, action.Action)
 func (d *randomDesk) drawBatch() *types.Batch {
 	firm := d.drawFirm()
 	drawSigner := func() chaintest.Signer {
-		return chaintest.Signer{Firm: firm, KeyNumber: uint64(firm) + 100*uint64(d.random.IntN(3)/2)}
+		return chaintest.Signer{Firm: firm, KeyNumber: uint64(firm) + 100*uint64(d.random.IntN(2))}
 	}
 	switch d.random.IntN(6) {
 	case 0, 1:
@@ -104,10 +104,13 @@ func (d *randomDesk) drawBatch() *types.Batch {
 func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 	endCounts, seedCount := map[string]int{}, 12
 	if testing.Short() {
-		seedCount = 6
+		seedCount = 3
 	}
 	for seed := range uint64(seedCount) {
 		d := &randomDesk{settlementChain: newFundedChain(t, 100), random: rand.New(rand.NewPCG(seed, 1))}
+		for firm := range types.FirmID(randomFirmCount) {
+			d.commit(d.signAction(getSigner(firm), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(100+uint64(firm), types.AllRoles)}}))
+		}
 		for range 100 {
 			duration, batches := []types.Time{1000, 1000, 300, 4000}[d.random.IntN(4)], make([]*types.Batch, d.random.IntN(12))
 			for index := range batches {
@@ -135,7 +138,7 @@ func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 		"transfer:settled", "transfer:expired", "transfer:withdrawn", "transfer:superseded", "transfer:revoked", "transfer:approval_required",
 		"reference:settled", "reference:expired", "debit:settled",
 	} {
-		if endCounts[end] == 0 {
+		if endCounts[end] == 0 && !testing.Short() {
 			t.Errorf("no instruction has ended as %s; the counts are %v", end, endCounts)
 		}
 	}

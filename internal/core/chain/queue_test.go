@@ -196,6 +196,9 @@ func TestSaltOfAnAccountChangesWithItsReservation(t *testing.T) {
 }
 
 func TestFullQueueUsesNoReferenceAndDelaysNoOtherFirm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it opens over 65,000 rows")
+	}
 	c := newFundedChain(t, 0)
 	c.isUnchecked = true
 	fields := types.OptionalFields{CanWait: true, Deadline: c.getTime() + 10_000}
@@ -240,6 +243,9 @@ func TestReleaseBeyondTheBudgetContinuesInTheNextBlocksAlsoAfterARestart(t *test
 }
 
 func TestFirmsThatExhaustTheBlockBudgetLeaveEachOtherFirmItsShare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it opens over 65,000 rows")
+	}
 	const firmCount, share = 8, 32_768 / 8
 	c := newSettlementChain(t, firmCount, func(types.AccountID) types.Amount { return 0 })
 	c.isUnchecked = true
