@@ -8,7 +8,7 @@ import (
 )
 
 // A validator whose clock is fast refuses every block with an action that isDeadlineOverdue for it. If each quorum needs that
-// validator, only a block without the action can commit. See journal/fast-clock-deadline-stops-payments.md.
+// validator, only a block without the action can commit until its clockPoll. See journal/fast-clock-deadline-stops-payments.md.
 const (
 	// deferralFactor multiplies the time to the deadline of the first undecided block. Later deadlines get one more round.
 	deferralFactor = 16
@@ -31,20 +31,20 @@ func (s *candidateSet) hasUnmarkedLock() bool {
 
 func (s *candidateSet) isAcceptableNewBlock(block *candidate) bool {
 	payload := &block.manifest.Header.Payload
-	latestTime := max(s.config.Clock.GetWallTime()+types.Time(s.view.Parameters.MaxClockDriftMs), s.view.Context.ParentTime+1)
-	return payload.Time <= latestTime && int(payload.Proposer) == s.round.proposer && !s.breaksInclusionRule(block.check) &&
-		!s.isDeadlineOverdue(block.check.OpenDeadline)
+	return int(payload.Proposer) == s.round.proposer && !s.breaksInclusionRule(block.check) && s.clocks.isAcceptedByClock(func(now types.Time) bool {
+		latestTime := max(now+types.Time(s.view.Parameters.MaxClockDriftMs), s.view.Context.ParentTime+1)
+		return payload.Time <= latestTime && !s.isDeadlineOverdue(block.check.OpenDeadline, now)
+	})
 }
 
 func (s *candidateSet) breaksInclusionRule(check *BlockCheck) bool {
 	return check.OmitsEvidence && !evidence.IsInclusionWaived(s.view, s.round.number)
 }
 
-// isDeadlineOverdue reports whether a block would execute an action after its deadline by this node's clock. The tolerance
+// isDeadlineOverdue reports whether a block would execute an action after its deadline at time now. The tolerance
 // grows with the round, so that a slow network cannot keep every honest proposer's block from a polka.
-func (s *candidateSet) isDeadlineOverdue(deadline types.Time) bool {
+func (s *candidateSet) isDeadlineOverdue(deadline, now types.Time) bool {
 	tolerance := types.Time(s.view.Parameters.MaxClockDriftMs) * (types.Time(s.round.number) + 1)
-	now := s.config.Clock.GetWallTime()
 	return deadline != 0 && deadline < now && now-deadline > tolerance
 }
 

@@ -30,6 +30,7 @@ type Machine struct {
 	*environment
 	// Each component uses only those above it.
 	filter       *peerFilter
+	clocks       *clockPoll
 	candidates   *candidateSet
 	guard        *signingGuard
 	timer        *roundTimer
@@ -53,7 +54,8 @@ func NewMachine(config Config) *Machine {
 	m := &Machine{environment: shared}
 	m.filter = &peerFilter{environment: shared, distrustedUntil: map[transport.PeerID]time.Duration{}, distrustCounts: map[transport.PeerID]int{}}
 	tallies := &tallyFactory{environment: shared, filter: m.filter, dispatchMessage: m.dispatchMessage, applyRules: m.applyRules}
-	m.candidates = &candidateSet{environment: shared}
+	m.clocks = &clockPoll{environment: shared, refusedFirms: map[string]bool{}}
+	m.candidates = &candidateSet{environment: shared, clocks: m.clocks}
 	m.guard = &signingGuard{environment: shared, candidates: m.candidates, record: config.Record}
 	m.timer = &roundTimer{environment: shared}
 	m.reachability = &reachabilityTracker{environment: shared}
@@ -195,6 +197,10 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.candidates.handleBlockResponse(peer, message.Manifest)
 	case *ConfirmRequest:
 		m.confirms.handleConfirmRequest(peer, message.Height)
+	case *ClockRequest:
+		m.clocks.handleClockRequest(peer, message.Nonce)
+	case *ClockResponse:
+		m.clocks.handleClockResponse(peer, message)
 	case *PositionRequest:
 		m.guard.handlePositionRequest(peer, message.Nonce)
 	case *PositionResponse:

@@ -33,6 +33,8 @@ const (
 	sumKind
 	relayedProposalKind
 	silenceReportKind
+	clockRequestKind
+	clockResponseKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -236,6 +238,10 @@ func readMessage(reader *codec.Reader) Message {
 		return &BlockResponse{Manifest: types.ReadManifest(reader)}
 	case confirmRequestKind:
 		return &ConfirmRequest{Height: types.ReadHeight(reader)}
+	case clockRequestKind:
+		return &ClockRequest{Nonce: reader.ReadUint64()}
+	case clockResponseKind:
+		return &ClockResponse{Nonce: reader.ReadUint64(), Time: types.ReadTime(reader)}
 	case positionRequestKind:
 		return &PositionRequest{Nonce: types.ReadHash(reader)}
 	case positionResponseKind:

@@ -52,9 +52,12 @@ func TestCommitsResumeWithinFiveSecondsAfterElevenHungProposers(t *testing.T) {
 	}
 }
 
-func TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator(t *testing.T) {
+func TestCommitsResumeWithinFiveSecondsAfterSixteenHungProposers(t *testing.T) {
 	if err := checkResumeTime(t, 49, 16); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestCommitsResumeWithinFiveSecondsWithALoneValidator(t *testing.T) {
 	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 1, 0))
 }

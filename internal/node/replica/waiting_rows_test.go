@@ -69,7 +69,7 @@ func TestDeadlinesOfWaitingRowsDoNotKeepTheChainFromResuming(t *testing.T) {
 	}
 }
 
-// No proposer can omit what the closing step settles, so only the horizon lets the validator with the fast clock vote.
+// No proposer can omit what the closing step settles, so only the horizon or the others' clocks let the validator with the fast clock vote.
 func TestWaitingRowThatAFastClockRefusesStopsNoPayment(t *testing.T) {
 	cluster := newFastClockCluster(t, 0)
 	cluster.submitRows(1, cluster.newWaitingRow(time.Hour))()
@@ -81,11 +81,6 @@ func TestWaitingRowThatAFastClockRefusesStopsNoPayment(t *testing.T) {
 	for range 4 {
 		cluster.settleTransfer(0, 2*time.Minute)
 	}
-	instructions, _ := cluster.nodes[0].replica.State.GetInstructions()
-	if !instructions.HasOpenInstructions() {
-		t.Fatal("the row has ended while the fast clock was in every quorum")
-	}
-	cluster.nodes[2].process.ClockOffset = 0
 	cluster.waitUntil(2*time.Minute, "the row has not settled", func() bool {
 		account, _ := cluster.nodes[0].replica.State.GetAccount(5)
 		return account.Balance == 0

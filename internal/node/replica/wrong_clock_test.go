@@ -1,14 +1,12 @@
 package replica_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -55,24 +53,20 @@ func TestSlowClockInEveryQuorumDelaysNoPayment(t *testing.T) {
 	cluster.settleTransfer(0, time.Minute)
 	cluster.cutPower(13, 14, 15, 16, 17, 18)
 	cluster.nodes[2].process.ClockOffset = -time.Hour
-	var violation error
-	for index := 0; index < 10 && violation == nil; index++ {
+	for range 10 {
 		startTime := cluster.scheduler.GetTime()
 		cluster.settleTransfer(0, time.Hour)
 		if latency := cluster.scheduler.GetTime() - startTime; latency > 15*time.Second {
-			violation = fmt.Errorf("a payment took %v, expected at most 15 s", latency)
+			t.Fatalf("a payment took %v, expected at most 15 s", latency)
 		}
 	}
-	knownissue.ExpectFailure(t, "wrong-clock-in-every-quorum", violation)
 }
 
 func TestFastClockInEveryQuorumKeepsOutNoTimelyAction(t *testing.T) {
 	cluster := newFastClockCluster(t, time.Hour)
-	cluster.postGroup(30 * time.Minute)
-	cluster.scheduler.RunFor(15 * time.Second)
-	var violation error
-	if instructions, _ := cluster.nodes[0].replica.State.GetInstructions(); !instructions.HasOpenInstructions() {
-		violation = errors.New("a post with a deadline in 30 minutes has not executed after 15 s")
+	startTime := cluster.scheduler.GetTime()
+	cluster.postGroup(30 * time.Minute)()
+	if latency := cluster.scheduler.GetTime() - startTime; latency > 15*time.Second {
+		t.Errorf("a post with a deadline in 30 minutes took %v, expected at most 15 s", latency)
 	}
-	knownissue.ExpectFailure(t, "wrong-clock-in-every-quorum", violation)
 }
