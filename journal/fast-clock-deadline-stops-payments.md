@@ -13,9 +13,9 @@ all with a deadline. Every fourth height leaves out none, because an overloaded 
 
 **Tests.** `TestActionsThatAFastClockRefusesStopNoPayment`, `TestActionThatAFastClockRefusesStopsNoneWithADistantDeadline`, `TestEveryFourthHeightDefersNoActionAfterALostRound`.
 
-## Still open
+## What that fix left
 
-`wrong-clock-in-every-quorum` has two parts. The other refusals of an honest block end with the round number, or do not differ between validators.
+Two cases remained until the clock poll below. The other refusals of an honest block end with the round number, or do not differ between validators.
 
 **The refused action waits** for the clock's correction (`TestFastClockInEveryQuorumKeepsOutNoTimelyAction`). The fast validator sees what a correct one sees when a faulty proposer backdates a block
 after a stall. If it accepted that, groups could settle after their deadline.
@@ -26,3 +26,22 @@ a payment took up to 2 s; with 31, up to 248 s.
 
 *Attempt.* After prevoting in four rounds that ended promptly without a polka, a proposer dated its block 1 ms after the parent, which every clock accepts. The 248 s fell to 41 s. But in 15 of 5,000 simulator
 seeds the rule fired without any clock fault, and backdated an honest block by up to 14 s. That gives receipts wrong times after ordinary faults, so it is not in the product.
+
+## The clock poll
+
+Both cases have one cause: the validator cannot tell that its own clock is the wrong one. It now finds out. Once its clock has refused the blocks of firms with over a third of the power, so at least
+one honest firm's, it asks everyone for the time. Faulty validators hold under half of any quorum's power, so the median of a quorum's answers lies between two honest clocks.
+For a minute the validator accepts a block that either its clock or that median allows.
+
+| Option | Why not |
+|---|---|
+| Poll at the first refusal | One faulty proposer could make every validator poll every other |
+| Replace the own clock with the median | A stale median would make a corrected validator refuse honest blocks. Accepting by either clock refuses nothing new |
+| Use the clocks in the health pings | They are outside the replica, so no simulation would cover the rule, and a large set pings only a sample |
+| Take the proposals' times as samples | A proposer chooses its time, and a quorum of them takes many rounds |
+
+**Cost.** The first heights still lose rounds until the third is reached, so the deferral above stays. A validator with a fast clock still loses its own turns. Faulty validators and wrong clocks
+that together hold over a third of the power can now move a correct validator's bound, for a minute.
+
+**Tests.** The two named above, and `TestWaitingRowThatAFastClockRefusesStopsNoPayment`, fail without the poll. `TestOnlyOverAThirdOfThePowerOverrulesTheClock` covers the threshold.
+The test of the fast clock had looked for an open group, and did not pass with the poll either; it now waits for the action's commit.

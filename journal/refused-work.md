@@ -30,8 +30,8 @@ A model read its journal, its closing note, and its changes to existing Go and T
 | A block omitted a timely batch | [Fixed in part](block-omits-timely-batch.md): `timely-batch-omitted` |
 | Endless pulls, false roots and invalid batches | [Fixed in part](faulty-relays-waste-bandwidth.md): `faulty-relays-waste-bandwidth` |
 | A block that split the voters demoted nobody | [Open](split-vote-demotes-nobody.md): `split-vote-demotes-nobody` |
-| A retry takes a silent tree; failed confirm collectors, and vanished or catching-up proposers, cost up to 2 s; a lagging root drops early batches | [Open](bounded-delays.md): `failed-validator-delays-receipts` |
-| A faulty proposer can abstain late without a complaint, lengthen the next timers by a slow decision, or be sent batches alone; silent relays are tried again after 30 s | [Open](bounded-delays.md): `faulty-validator-delays-blocks`. Its rule for abstentions would also demote a firm whose proposer restarts |
+| A retry takes a silent tree; failed confirm collectors, and vanished or catching-up proposers, cost up to 2 s; a lagging root drops early batches | [Fixed later](bounded-delays.md) |
+| A faulty proposer can abstain late without a complaint, lengthen the next timers by a slow decision, or be sent batches alone; silent relays are tried again after 30 s | [Fixed later](bounded-delays.md) |
 | A resend tries other nodes of a failed machine; a new client asks other firms before its second own node | Fixed later; see [submit-first](submit-first.md#choice-of-the-entry-node). Its fixes were not tried: they are speed work, and a resend through another firm now needs attestations |
 | A handshake flood adds 0.4 s; queues and partial messages are bounded for each peer, not each firm; `ListGroups` has no pages, and is charged afterwards | `ListGroups` is [fixed](list-groups-charged-afterwards.md). The rest is open as `resources-not-shared-by-firm`, and no fix was tried. A handshake precedes any credential |
 | A snapshot's size is rounded up to a chunk | Not in this code, by reading: a download is limited to exactly the offered size |

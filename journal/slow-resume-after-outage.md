@@ -16,9 +16,11 @@ validators the slowest took 3.5 s. When 64 validator processes were killed at 15
 **Second fix.** With probes for two rounds ahead, only three waits overlapped, and 11 hung proposers of 34 took 7.0 s. From round 3 the probes cover eight rounds, which costs up to six more
 messages a validator and round. That case takes 4.8 s (`TestCommitsResumeWithinFiveSecondsAfterElevenHungProposers`). Covering 32 rounds gave the same.
 
-**Still open:** `slow-resume-after-outage`, in `TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator`. A probe's timeout must grow with the round, so that a slow network decides.
-An outage that outlasts its epoch adds [the wait for later validators](old-backup-signs-again.md). With that wait, 6 hung proposers of 19
-take 4.2 s, 16 of 49 take 6.0 s, 21 of 64 take 6.4 s, and a lone validator takes 6.0 s.
+**Third fix.** An outage that outlasts its epoch adds [the wait for later validators](old-backup-signs-again.md), of 3 s, and the probes began only after it. The fence's question is itself a probe, and now counts as one.
+6 hung proposers of 19, 11 of 34 and 16 of 49 all take 3.2 s, instead of 4.2, 4.8 and 6.0 s.
+
+**Still open:** `slow-resume-after-outage`, in `TestCommitsResumeWithinFiveSecondsWithALoneValidator`. A validator that is a quorum by itself waits 6 s, because one restored backup is then enough for a fork.
+An intact signer mark could shorten that, but a restored machine image rolls back the mark too, so the wait stays.
 
 The fourth fault run's restart of 15.2 s and its four stalls of 3.3 to 7.3 s were not reproduced, and have no test. Three of the stalls fell in periods of slow disks, where
 [snapshots then delayed the log](log-sync.md#snapshots-on-the-same-disk). Neither the restart nor the stalls recurred in the sixth run.
