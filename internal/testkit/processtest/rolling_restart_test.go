@@ -3,6 +3,7 @@ package processtest
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
@@ -10,7 +11,7 @@ import (
 
 // The caller knows one node and does not retry, so only that node's handover can give it the receipt.
 func TestNodeThatIsToldToStopFinishesItsCalls(t *testing.T) {
-	options := devnettest.NewInitOptions(t, 7)
+	options := devnettest.NewInitOptions(t, 4)
 	options.Parameters.BlockIntervalMs = 1000
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
 	entry, isAnswered, stopErrors := c.Nodes[0], make(chan struct{}), make(chan error, 1)
@@ -19,7 +20,7 @@ func TestNodeThatIsToldToStopFinishesItsCalls(t *testing.T) {
 		for {
 			select {
 			case <-isAnswered:
-			default:
+			case <-time.After(10 * time.Millisecond):
 				if !hasPendingBundle(entry) {
 					continue
 				}
