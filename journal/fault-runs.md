@@ -337,3 +337,55 @@ Twelve validators on one machine, at 3,000 rows a second with client faults and 
 | The mempool and API limit tests of 0.3.0 | Rewritten for the relay trees and fair shares | The required behaviour changed. A busy evidence client now gets half of a core, not a quarter |
 | `TestAdaptiveLingerCutsJobsWithoutMissingBlocks` | A higher job limit and a longer learning period | Not needed; both limits are restored |
 | `TestReservedSlotsKeepAnEquivocationInTheMiddleOfAFlood` | 1,100 checks instead of 120, by another counter | Follows the larger burst for a validator's own votes. The earlier counter read 2 of the 787 checks |
+
+## Settlement, on one machine
+
+The checker wrote none of the settlement code. It read the written design, and wrote the [model](../docs/testing.md#the-settlement-model) before the ledger compiled.
+It read the new ledger code only afterwards, to explain disagreements and to place mutants.
+
+### Choosing the oracle
+
+| Option | For | Against |
+|---|---|---|
+| Replay what clients were told, as for plain transfers | Needs no disk | The ledger itself ends instructions, so no answer implies the order of a block |
+| Predict every outcome | The strictest | It must copy the offsetting heuristic and the budgets, which changed twice within the hour. A copy finds nothing |
+| Predict the stream, and check each end of the closing step (chosen) | Survived both changes of the heuristic. Still exact for the order of release | Blind to a set that offsetting misses, unless the whole queue fits; and to liveness beyond a budget |
+
+One generator feeds the ledger alone, the simulator and real processes. The simulator got a new range of seeds, because further draws would have changed every existing run.
+
+### Findings
+
+| Found by | Finding | Result |
+|---|---|---|
+| Reading the design | `000123` and `123` were two trade ids, because number folding needs the whole reference. Two files that a spreadsheet had saved settled twice | The id is normalized by itself |
+| | An affirmed trade's receipt could have had the hash of the superseded terms | It has that of the affirmed ones |
+| | Rows that each fit a daily threshold could exceed it as one offset set | The check is cumulative |
+| | A batch with a deadline every 200 ms had one inside every block's interval, so no proposer could ever take it | A row expires two intervals early |
+| | One firm's expiries could hold another's reservation for 40 blocks, and a cycle could use up a member's budget | Both are charged otherwise |
+| Reading the code, then 32,768 rows on a devnet | Two long queues advanced their offsetting cursors in lockstep, and a pair that fitted had not settled after 40 s | Pseudorandom steps: 1.1 and 3.3 s |
+| The model | The id of a matched second side approved nothing | It does |
+| Reading the API | A payee of a waiting group could list the rows to other payees | It lists its own |
+| The commands | `instruction cancel` gave one answer for settled, cancelled and not yet arrived; `transfer get` exited with 0 for a waiting row | Both name the state |
+| A mutant | No test noticed that offsetting woke no queue. The model needs 19 seeds, because the next pass settles most such rows anyway | A test with a cycle |
+
+The model found no wrong balance or double payment in the ledger. Its other disagreements were rules that the design had left open: which rows have an id,
+and that a mandate's daily sum survives a revocation. It catches each of 11 mutants of the ledger, and 9 changed blocks. The black-box check catches 10 changed records.
+
+Wrong guesses of the checker: that a queue which fits as a whole always settles (a daily threshold can forbid it), and that a payee knows a group by its first row's reference.
+Its first test of the cursors looked for a text that the command never prints, and so failed with the fix too.
+
+### Runs
+
+All ran on four cores that other jobs shared, so their times mean little.
+
+| Run | Faults | Result |
+|---|---|---|
+| The ledger alone, 300 chains of 150 blocks | Stalls, changes of day, snapshots | Every outcome and account agrees |
+| The simulator, 1,500 seeds | All of its random faults, power losses and faulty validators included | No violation |
+| `scenario settlement` with 5, 7 and 10 validators | Kills, pauses, partitions, wipes, restored backups, rolling restarts, a lying API | No violation. At 10 validators: 55,388 plain rows, 107,295 listed entries and 3,384 falsified values |
+| Two gateways on one SoftHSM key, 834 payments with deadlines and camt.056 | Gateways killed every 2 s; up to all nodes killed | Each answer agrees with the payee's camt.054 (344 paid, 194 cancelled, 296 failed), and camt.053 adds up |
+| Commands on 40 firms | The command and nodes killed; a wipe beside a full queue | A ring of 40 settles in one block. A cycle of 120 positions waits for 0.01. Of 10,000 trades 9,900 settle, 100 are explained and affirmed, and new references settle nothing. 131,072 rows wait, and 28 more are `unknown`, not refused |
+| Instructions older than the window and the retained blocks | Every disk wiped in turn; then a successor chain | Reruns report each end. Used trade ids that claim to be checked are refused by all eight nodes |
+| An earlier recorder with ext4 loop disks: plain rows, actions and posted groups | Real power losses, membership changes, key rotations | No violation |
+
+Not exercised: waiting rows, trades and cycles under a power loss of real disks, or on separate machines; a full queue in the model; a removed firm in the model; a hardware token.

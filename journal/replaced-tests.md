@@ -30,3 +30,20 @@ Each mutation below was applied temporarily, and the tests as they are now faile
 Sixteen further tests were added and removed after 0.3.0, among them the first one of padded results. Five went with the direct archiving that was undone,
 two have a new name and all their assertions, and eight were expected failures that the tests of their fixes replace. These fifteen got no mutation.
 The tests that kept their names but changed were only sampled.
+
+## Tests that changed with protocol 4
+
+These were compared by reading; only the first row was also run in its old form.
+
+| Test | Change | Review |
+|---|---|---|
+| `TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow` | A harder chain of unfundable rows replaces random ones | The old workload still passes |
+| The SDK's tests of routing, hedging and false alarms | They follow submit-first, and use a simulated clock | As strict; the times are now exact |
+| `TestConcurrentCallsEachGetOneVerifiedResult`, `TestUnreadResponsesAreDroppedAndAllMemoryReturns` | Their setup no longer depends on the machine's speed | The assertions are unchanged |
+| Five tests of the expiry and the bound of pending groups | They now run in protocol 3, whose rules they test | The settlement model covers protocol 4 |
+| Three tests of slow lookups of posted groups | They delay `FindEnds` | One request now covers all groups, so their delay applies once |
+| `examples/nodejs/posted-group.test.mjs` | Deleted with the walk over positions | The example still checks a repeat, but no longer a row that differs from a post |
+| The simulator's adversary | It answers a probe with its true height | Weaker: nothing lagged falsely. A strategy now does so toward random voters |
+| The simulator's audit of votes | With vote groups, a vote that is first released in a later round's sum is checked only for conflicts | Runs without groups are unchanged |
+| `TestLargeSetUsesFewLinks` | Replaced by tests with faults | Weaker; it is back with its limits |
+| `serveExtension` | 30 rounds of requests instead of 5 | Stricter: its negative cases could pass before the forged block arrived |

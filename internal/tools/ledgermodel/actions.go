@@ -204,6 +204,8 @@ func (r *actionReplay) replayCycle(post *action.PostCycle) {
 
 // isApplicable consumes a refusal unless i is open, has its deadline ahead, and isAllowed.
 func (r *actionReplay) isApplicable(i *instruction, failures []types.Status, isAllowed func() bool) bool {
+	// The model does not count a firm's costly actions in a block.
+	failures = appendIf(failures, i != nil && i.kind == cycleKind && r.peekOutcome().Status == types.StatusLimitExceeded, types.StatusLimitExceeded)
 	return !r.expectRefusal(appendIf(failures, i == nil || i.deadline <= r.block.ParentTime || !isAllowed(), inapplicableStatuses...))
 }
 
@@ -216,10 +218,6 @@ func (r *actionReplay) replayApproval(i *instruction) {
 		return
 	}
 	if !r.isApplicable(i, failures, func() bool { return i.isApprover(firm) }) {
-		return
-	}
-	if i.kind == cycleKind && r.peekOutcome().Status == types.StatusLimitExceeded { // The model does not count a block's costly actions.
-		r.expectStatus(types.StatusLimitExceeded)
 		return
 	}
 	if i.kind != postedGroupKind {
