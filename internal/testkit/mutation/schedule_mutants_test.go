@@ -61,7 +61,7 @@ var scheduleMutants = []mutant{
 	{"withheld parts earn the decision timeout", simulator, []patch{{timeoutsFile, "(r.isFilteredRound() || r.hasProposerLeft())", "r.hasProposerLeft()"}}},
 	{"a block that died with its proposer earns the decision timeout", simulator, []patch{{timeoutsFile, " || r.hasProposerLeft()", ""}}},
 	{"a block without a polka earns the decision timeout", simulator, []patch{{timeoutsFile, "case r.isFilteredRound() &&", "case false &&"}}},
-	{"timeouts go only to the first collectors", simulator, []patch{{votesFile, "recipients = c.getVoteRecipients(1)", ""}}},
+	{"timeouts go only to the first collectors", consensusPackage, []patch{{votesFile, "recipients = c.getVoteRecipients(1)", ""}}},
 	{"complaints go only to the first collectors", simulator, []patch{{complaintsFile, "retryCollectorFactor*c.config", "c.config"}}},
 	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "c.sendToIndexes(recipients, &forwarded)", ""}}},
 	{"timers ignore round trips", simulator, []patch{{timersFile, "max(quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
