@@ -73,7 +73,8 @@ The goal was 5%. It holds for a validator with two cores, and not for one with h
 
 - **The linear horizon can halt the chain.** It grew by the height's delay. With a clock that is 1,000 hours fast in every quorum, one waiting row made that validator refuse
   every block, and no proposer could omit the row. Now the horizon doubles for each 2 s of delay, and an overdue deadline counts only if the block settles that row.
-  `TestWaitingRowThatAFastClockRefusesStopsNoPayment` fails without either. By the formula, such a chain still takes tens of seconds for a height while a funded row waits.
+  `TestWaitingRowThatAFastClockRefusesStopsNoPayment` failed without either. The later [clock poll](../docs/protocol.md#clocks) also ends that case. The doubling stays as
+  a bound that depends on no clock being right; no cluster test covers it now, only the ledger's.
 - **Staggered deadlines would have deferred a batch for ever**, because one of them falls into every block. A row within two intervals of its deadline is now expired at once.
 - **Small actions with large effects.** Approving or cancelling a cycle handles 4,096 legs for 80 units of work. Both are limited for each firm and block.
 - **One firm's backlog of expiries held another's reservation.** An instruction now also expires from the budget of each firm that has reserved in it.
