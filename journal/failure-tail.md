@@ -21,3 +21,63 @@ The p99 is scaled to a run of 60 s. Work takes no time there, and a healthy run 
 | A proposer's processors trail the quorum | A late or small block | It passes its turn |
 
 Failed collectors are in [vote-groups.md](vote-groups.md), and failed relays in [the network's faults](../docs/network.md#faults).
+
+## Simulated
+
+The p99 of the median and the worst seed, the seeds above 2 s, and the slowest batch of all, in seconds. "Now" includes the retried confirms and the changes to the relays.
+
+| Network, and what is cut off | Aimed at the proposer of | Before | Now |
+|---|---|---|---|
+| Global, four machines | This height | 1.93, 3.03; 9; 3.84 | 1.42, 1.76; 0; 2.26 |
+| | The next | 1.90, 4.06; 12; 4.91 | 1.42, 1.56; 0; 2.24 |
+| Global, a site | This height | 1.87, 3.40; 8; 3.76 | 1.44, 1.57; 0; 2.21 |
+| | The next | 1.56, 2.29; 1; 2.94 | 1.43, 1.50; 0; 1.97 |
+| Regional, four machines | This height | Not run | 1.09, 1.34; 0; 1.86 |
+| Regional, a site | This height | Not run | 1.09, 1.11; 0; 1.53 |
+
+Each rule was then switched off alone, for the 48 runs of the first two rows. Any change of a message reorders a run, so differences under 0.1 s mean nothing.
+
+| Without | Median p99 of each row | Worst p99 | Slowest batch |
+|---|---|---|---|
+| Nothing | 1.42, 1.42 | 1.76 | 2.26 |
+| The new `loadDelay` | 1.60, 1.53 | 2.19 | 2.86 |
+| Skipping the wait for locks | 1.60, 1.45 | 2.04 | 2.57 |
+| The probes of a steady stream | 1.40, 1.42 | 2.11 | 2.61 |
+| The overlapping probe timeout | 1.43, 1.43 | 1.84 | 2.45 |
+| Suspicion from participation data | 1.42, 1.41 | 1.66 | 2.24 |
+| Skipping a proposer that is catching up | 1.42, 1.42 | 1.73 | 2.26 |
+
+**Wrong guess:** that suspicion from participation data matters most, as it did in `4c0dabd`. Under load the probe for a missing first slice already ends such a round before its due time.
+It gains 0.46 s on an idle chain. The last rule cannot show here, because simulated catch-up takes no processor time; its evidence is the two slow heights on the cluster.
+
+**Passing a turn.** With a sixth of 24 regional machines four times slower, at 12,000 a second, the worst p99 of six seeds fell from 2.15 to 1.98 s and the slowest batch from 3.05 to 2.40 s.
+Such a validator's turns go to the others, so the fair schedule does not count it as timely.
+
+**A stall that this work found.** At five times the capacity of one core, 2 of 10 seeds committed nothing for over 10 s, and 4 of 10 with the shorter timers. The first validators to finish a large block timed out,
+the rest followed at once because no quorum seemed left, and each later round took a larger backlog. A validator now finishes its check, and waits as long again: 0 of 20 seeds.
+
+## What remains
+
+A proposer that vanishes just before its proposal costs about 0.8 s between continents: 0.1 s until its last slice has arrived, 0.6 s of silence, and 0.1 s for the timeouts. The limit without any tolerance for pauses is about 0.3 s.
+The next proposer streams the backlog again. Verification is kept, but execution is not, and this simulation does not charge for it.
+
+| Option | Why not |
+|---|---|
+| Less than 0.6 s of silence | A pause of half a second would cost a round, and after the due time a demotion |
+| Close a link after 250 ms without an acknowledgement | Not built. One lost packet would rearrange the trees, and a paused process still acknowledges |
+| Heartbeats from the proposer | Not built. Its slices are heartbeats already, and an idle chain would pay for them |
+| One timeout for several rounds | The fence relies on a quorum's having entered each round |
+| The next proposer takes over the lost round's slices | Not built |
+
+## A stop
+
+Closing the links already announces a stop at once, so a killed validator cost little on one machine: twelve in turn gave a p99 of 1.10 s. What a stop lost was its open calls, the bundles
+in its relays, and its own round. It now reports that it is not ready, becomes a leaf, and leaves once its batches are confirmed and it is not the proposer. That took 1.1 to 2.9 s. Collectors need no handover, because there are several.
+
+**Wrong guess:** to refuse new batches at once. The refused ones waited for their retry, and the slowest row took 1.5 s, against 1.2 s with SIGKILL. It now admits them for 0.4 s, in which clients read its status.
+
+## After an outage
+
+20 processes on six shared cores, at 3,000 a second, one run. The first receipt came 1.2 and 2.1 s after all were restarted, and 1.2 and 0.9 s after partitions of 12 and 9.5 s had healed.
+The page cache stayed warm, and the partition was made by relays and not by dropped packets. No client was slow or stuck afterwards, so the unexplained restarts of [earlier runs](refused-work.md) were not reproduced.
+[slow-resume-after-outage.md](slow-resume-after-outage.md) has the simulated cases.

@@ -1,5 +1,7 @@
 # Probing the coming proposers
 
+[failure-tail.md](failure-tail.md) has the present rules.
+
 ## Problem
 
 When one of four distant sites was silently cut off, the cluster's p99 was 4.2 s. A link to a vanished peer closes only 4 s after data
