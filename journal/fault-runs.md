@@ -357,7 +357,7 @@ One generator feeds the ledger alone, the simulator and real processes. The simu
 
 | Found by | Finding | Result |
 |---|---|---|
-| Reading the design | `000123` and `123` were two trade ids, because number folding needs the whole reference. Two files that a spreadsheet had saved settled twice | The id is normalized by itself |
+| Reading the design | `000123` and `123` were two trade ids, because number folding needs the whole reference. Two files that a spreadsheet had saved would have settled twice | The id is normalized by itself |
 | | An affirmed trade's receipt could have had the hash of the superseded terms | It has that of the affirmed ones |
 | | Rows that each fit a daily threshold could exceed it as one offset set | The check is cumulative |
 | | A batch with a deadline every 200 ms had one inside every block's interval, so no proposer could ever take it | A row expires two intervals early |
@@ -385,7 +385,7 @@ All ran on four cores that other jobs shared, so their times mean little.
 | `scenario settlement` with 5, 7 and 10 validators | Kills, pauses, partitions, wipes, restored backups, rolling restarts, a lying API | No violation. At 10 validators: 55,388 plain rows, 107,295 listed entries and 3,384 falsified values |
 | Two gateways on one SoftHSM key, 834 payments with deadlines and camt.056 | Gateways killed every 2 s; up to all nodes killed | Each answer agrees with the payee's camt.054 (344 paid, 194 cancelled, 296 failed), and camt.053 adds up |
 | Commands on 40 firms | The command and nodes killed; a wipe beside a full queue | A ring of 40 settles in one block. A cycle of 120 positions waits for 0.01. Of 10,000 trades 9,900 settle, 100 are explained and affirmed, and new references settle nothing. 131,072 rows wait, and 28 more are `unknown`, not refused |
-| Instructions older than the window and the retained blocks | Every disk wiped in turn; then a successor chain | Reruns report each end. Used trade ids that claim to be checked are refused by all eight nodes |
-| An earlier recorder with ext4 loop disks: plain rows, actions and posted groups | Real power losses, membership changes, key rotations | No violation |
+| Instructions older than the window and the retained blocks | Every disk wiped in turn; then a successor chain | Reruns report each end. All eight nodes refuse used trade ids, four of them against a false claim of a check |
+| An earlier recorder with ext4 loop disks: plain rows, actions and posted groups | Lost unsynced writes, partitions, membership changes, key rotations | No violation, once it expected expiries in the closing step, and the end as the result of a repeated post |
 
 Not exercised: waiting rows, trades and cycles under a power loss of real disks, or on separate machines; a full queue in the model; a removed firm in the model; a hardware token.
