@@ -372,6 +372,7 @@ The model found no wrong balance or double payment in the ledger. Its other disa
 and that a mandate's daily sum survives a revocation. It catches each of 11 mutants of the ledger, and 9 changed blocks. The black-box check catches 10 changed records.
 
 Wrong guesses of the checker: that a queue which fits as a whole always settles (a daily threshold can forbid it), and that a payee knows a group by its first row's reference.
+Its first scenario kept the plain load on until every feed was current, which a race build on two cores never reached; the load now stops first, and at most 256 operations are open.
 Its first test of the cursors looked for a text that the command never prints, and so failed with the fix too.
 
 ### Runs

@@ -47,3 +47,5 @@ These were compared by reading; only the first row was also run in its old form.
 | The simulator's audit of votes | With vote groups, a vote that is first released in a later round's sum is checked only for conflicts | Runs without groups are unchanged |
 | `TestLargeSetUsesFewLinks` | Replaced by tests with faults | Weaker; it is back with its limits |
 | `serveExtension` | 30 rounds of requests instead of 5 | Stricter: its negative cases could pass before the forged block arrived |
+| `TestRandomInstructionsKeepTheInvariants` | More revocations; the short run has 3 seeds and no check of coverage | The full run keeps 12 seeds and that check |
+| The gateway's tests of camt.056, `SttlmTmReq` and `deadline` | They expected refusals of what now works | The features and their bad inputs are tested instead |

@@ -191,19 +191,11 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 	if r.faults != nil {
 		readers.Go(func() { faultErr = r.faults.runUntilCanceled(readContext) })
 	}
-	if r.settlement != nil { // The other clients keep on, so that their acknowledgements date its last reads.
-		drained := make(chan struct{})
-		go func(ctx context.Context, stop <-chan struct{}) {
-			defer close(drained)
-			faultErr = r.settlement.run(ctx, stop)
-		}(ctx, stop)
-		stop = drained
+	if settlementContext := ctx; r.settlement != nil {
+		readers.Go(func() { faultErr = r.settlement.run(settlementContext, stop) })
 	}
 	load := newWorkload(r.record, r.options.Seed)
 	err := r.submitLoad(ctx, load, stop)
-	if r.settlement != nil {
-		<-stop
-	}
 
 	ctx, cancel := context.WithTimeout(ctx, r.options.DrainTimeout)
 	defer cancel()

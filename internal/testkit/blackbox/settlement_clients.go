@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -25,6 +26,8 @@ const (
 	// settlementRateDivisor relates the operations of settlement to RecordOptions.Rate.
 	settlementRateDivisor       = 4
 	settlementLifetimeIntervals = 20
+	// maxActiveOperations keeps a slow machine from building a backlog that outlasts the drain timeout.
+	maxActiveOperations = 256
 	// secondKeyTimeoutIntervals bounds the wait for an action of a key that may have no role.
 	secondKeyTimeoutIntervals = 10
 )
@@ -94,6 +97,7 @@ func (s *settlementClients) run(ctx context.Context, stop <-chan struct{}) error
 	defer cancel()
 	isDrained, readerErrors := make(chan struct{}), make([]error, len(s.firmClients))
 	var readers sync.WaitGroup
+	var activeCount atomic.Int64
 	for index := range s.firmClients {
 		readers.Go(func() { s.readRandomly(ctx, types.FirmID(index), isDrained) })
 		readers.Go(func() { readerErrors[index] = s.readListings(ctx, types.FirmID(index), isDrained) })
@@ -103,8 +107,11 @@ func (s *settlementClients) run(ctx context.Context, stop <-chan struct{}) error
 		Lifetime: types.Time(settlementLifetimeIntervals * s.cluster.Genesis.Parameters.BlockIntervalMs),
 	}, rand.New(rand.NewPCG(s.options.Seed, 3<<32)))
 	for gap := time.Duration(float64(time.Second) * settlementRateDivisor / s.options.Rate); !isClosed(stop) && wait.ForDelay(ctx, gap) == nil; {
-		operation := generator.Draw(types.Time(time.Now().UnixMilli()))
-		s.operations.Go(func() { s.runOperation(ctx, operation) })
+		if activeCount.Load() < maxActiveOperations {
+			operation := generator.Draw(types.Time(time.Now().UnixMilli()))
+			activeCount.Add(1)
+			s.operations.Go(func() { s.runOperation(ctx, operation); activeCount.Add(-1) })
+		}
 	}
 	defer time.AfterFunc(s.options.DrainTimeout, cancel).Stop() // Check reports what is then unanswered.
 	s.operations.Wait()

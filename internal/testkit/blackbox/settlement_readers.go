@@ -104,7 +104,7 @@ func (s *settlementClients) readListings(ctx context.Context, firm types.FirmID,
 			return errors.Join(fmt.Errorf("the feed of firm %d is incomplete at %+v", firm, feed.Until), err)
 		}
 		isLastPage, page := isClosed(isDrained), (*client.FeedPage)(nil)
-		if page, err = s.firmClients[firm].ReadFeed(ctx, client.FeedRequest{Firm: s.firmKeys[firm].Firm, Cursor: feed.Until, PageSize: listingPageSize}); err == nil {
+		if page, err = s.firmClients[firm].ReadFeed(ctx, client.FeedRequest{Firm: s.firmKeys[firm].Firm, Cursor: feed.Until}); err == nil {
 			for _, entry := range page.Entries {
 				feed.Entries = append(feed.Entries, newBookedEntry(entry.Entry))
 			}
