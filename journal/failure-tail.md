@@ -56,6 +56,21 @@ Such a validator's turns go to the others, so the fair schedule does not count i
 **A stall that this work found.** At five times the capacity of one core, 2 of 10 seeds committed nothing for over 10 s, and 4 of 10 with the shorter timers. The first validators to finish a large block timed out,
 the rest followed at once because no quorum seemed left, and each later round took a larger backlog. A validator now finishes its check, and waits as long again: 0 of 20 seeds.
 
+## With processes
+
+20 validators on the emulated global network, at 3,000 a second for 60 s, with clients at one site. A fault is SIGSTOP, so no link closes and the validators' APIs are silent too.
+`08e27918` and `b57e885d` ran side by side on six cores of a busy machine, so "now" includes the changes to the relays and the SDK. Every run passed the model check.
+
+| Fault | Before: p99; slowest, s | Now |
+|---|---|---|
+| A site, with 26% of the power, for 15 s | 1.93; 2.58 | 1.89; 2.49 |
+| Six pauses of 4 s in the minute, each of two to four large validators | 3.46; 4.29 | 2.50; 3.65 |
+| | 3.25; 4.26 | 2.20; 3.11 |
+| | 3.25; 4.79 | 2.82; 3.61 |
+
+Healthy runs had 1.52 to 1.58 s with both builds. The single fault gained nothing measurable; one cut time says little. In one traced height, the proposer's last slice came 0.28 s before the due time.
+The timeout followed 0.6 s later, the next proposer was paused too and cost 0.1 s, and the prevote came 0.99 s after the due time. 0.25 s of that lay between the proposal and the prevote.
+
 ## What remains
 
 A proposer that vanishes just before its proposal costs about 0.8 s between continents: 0.1 s until its last slice has arrived, 0.6 s of silence, and 0.1 s for the timeouts. The limit without any tolerance for pauses is about 0.3 s.
@@ -71,10 +86,16 @@ The next proposer streams the backlog again. Verification is kept, but execution
 
 ## A stop
 
-Closing the links already announces a stop at once, so a killed validator cost little on one machine: twelve in turn gave a p99 of 1.10 s. What a stop lost was its open calls, the bundles
-in its relays, and its own round. It now reports that it is not ready, becomes a leaf, and leaves once its batches are confirmed and it is not the proposer. That took 1.1 to 2.9 s. Collectors need no handover, because there are several.
+Closing the links already announces a stop at once, so a killed validator costs little on one machine. What a stop lost was its open calls, the bundles
+in its relays, and its own round. It now reports that it is not ready, becomes a leaf, and leaves once its batches are confirmed and it is not the proposer. That took 0.7 to 3.2 s. Collectors need no handover, because there are several.
 
-**Wrong guess:** to refuse new batches at once. The refused ones waited for their retry, and the slowest row took 1.5 s, against 1.2 s with SIGKILL. It now admits them for 0.4 s, in which clients read its status.
+| Twelve processes restarted in turn, 2,000 a second, one run each | p99; slowest, ms |
+|---|---|
+| No restart | 1,096; 1,175 |
+| SIGTERM | 1,098; 1,202 |
+| SIGKILL | 1,081; 1,395 |
+
+**Wrong guess:** to refuse new batches at once. The refused ones waited for their retry, and the slowest row took 1.5 s, against 1.2 s with SIGKILL in that run. It now admits them for 0.4 s, in which clients read its status.
 
 ## After an outage
 
