@@ -152,7 +152,44 @@ Simulated, one run each.
 6,000 seeds of random faults, with groups forced on sets of 4 to 7 and an adversary that sends forged, overlapping and foreign sums and false reports, broke no promise. Nor did 200 seeds that check the fair schedule.
 Two seeds failed the audit itself, which took a vote that left its signer only inside a later certificate for a late signature.
 
-## What remains
+## On many machines
+
+The question was whether idle paths still hurt. Virtual machines of one core at one site, 30,000 transfers a second for 60 s, a million accounts, and every tenth machine silently
+cut off from about second 19. Every model check passed. More than 500 machines were refused, so the 1,000 validators had half a core each, without AVX-512.
+
+| Validators; machines | The cut | p99; worst firm; slowest |
+|---|---|---|
+| 260; 260, before the direct copies to a streaming proposer | 20 s | 1.42; 1.57; 3.3 s |
+| 1,000; 498 | 20 s | **3.90**; 4.78; 6.9 s |
+| The same | Until the end | **2.41**; 3.51; 4.4 s |
+| The same | 20 s | **3.00**; 3.46; 4.2 s |
+
+An earlier run of the 260 is left out, because its load machine lost 65% of its time to other tenants.
+**The target of 2.0 s at 1,000 validators is missed.** The traffic is as designed, and a quiet second has a p99 of 1.3 to 1.7 s.
+
+| Median; maximum over the validators | 260 | 1,000, second run |
+|---|---|---|
+| Consensus messages a height | 23; 449 | 23; 729 |
+| All messages a height | 271; 709 | 199; 952 |
+| Links busy in 30 s, with the benchmark's reads of all balances | 57; 259 | 79; 953 |
+| Cores a validator, mean | 0.131 | 0.139 |
+
+| Wait that remains | What is known |
+|---|---|
+| The first 14 s of load, in two of the three runs, before any fault | Each of the two lost one round, and so did the warm-up. In the second run only the two largest firms were above 2.0 s overall. Their admission window, which shrinks after a height of 1.1 intervals, would explain that; its metrics were not kept |
+| Rounds lost by running proposers | The three without a fault had proposers that were also an entry node, or shared their core with a member of the committee. No validator had checked their blocks |
+| The seconds after the cut and after the return | The third run lost four rounds in 9 s of the cut, and was slow again for 8 s at the return. That was not traced |
+
+**Wrong guess:** the simulator's 0.15 ms a message. A timeout certificate took 120 to 130 ms from its first holder to the median validator, so a whole step probably takes four times the 60 ms that the timers allow.
+The simulator also charges an entry node nothing for its API and its reference checks.
+
+| Option | Result |
+|---|---|
+| 150 ms instead of 60 for a step | Simulated at 1,000 validators with 0.7 ms a message and half a core, two seeds: p99 of 5.1 and 4.1 s against 5.5 and 3.8 s. No gain, so not kept. That setting is also too harsh: its median was 2.2 to 2.9 s, against 1.1 s on the machines |
+| Fewer messages at the committee: only collectors relay certificates, and each group has one recipient | Not built. In that simulation the cost of a message decides the wait, so this is the next thing to try |
+| Keep entry nodes out of the committee and its machines | Not built. Nothing on the chain says which nodes take clients |
+
+## Other cases
 
 | Case, simulated with 300 validators | p99 |
 |---|---|
