@@ -22,7 +22,7 @@ const (
 )
 
 // lineage holds blocks that are proven to be on one branch with each other and with the blocks of earlier runs.
-// A batch signs only such a block, so no other branch can execute it. See journal/faulty-node-hides-branch-change.md.
+// A batch signs only such a block, so no other branch can execute it. See journal/bugs/faulty-node-hides-branch-change.md.
 type lineage struct {
 	// turn has one unit, which an extension holds.
 	turn *semaphore.Weighted

@@ -153,6 +153,6 @@ signature limit). That firm spent 37 ms in the `connection` lane of the node tha
 - A new connection has no credential yet, so it waits for the handshakes of its own address, and for one of every other busy address.
 - TCP connections that are opened and closed without any data are not charged. Beside 5,300 of them a second from its own address, the slowest of 64 evidence calls took 0.22 s instead of 0.03 s, and none failed (one run on a busy machine).
 - Anonymous callers at one address are told apart only by connection. Large vote submissions from the submitter's own address made its
-  calls fail or take 15 s, until [short submissions got their own lane](noisy-caller-delays-evidence.md).
+  calls fail or take 15 s, until [short submissions got their own lane](bugs/noisy-caller-delays-evidence.md).
 - An evidence address may work half of the time. The limiter that the arbiter replaced allowed a quarter.
 - The chain had 12 accounts and five large blocks, so account proofs, previews and replays were cheaper than on a real one.

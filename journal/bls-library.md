@@ -38,7 +38,7 @@ The last row includes a hit in the cache of hashed messages, worth about 140 µs
 
 ## What it removes
 
-The interface between two libraries, cgo, the C compiler, and the limit on thread stacks [that musl needed](musl-build-overflows-stack.md).
+The interface between two libraries, cgo, the C compiler, and the limit on thread stacks [that musl needed](bugs/musl-build-overflows-stack.md).
 blst remains in one test, `TestBLSAcceptsAndReturnsTheSameBytesAsBlst`, because stored keys and certificates were made with it.
 
 **Wrong guess:** that a constant-time library in pure Go would be at most half slower than blst. Its hash to the curve and its

@@ -76,6 +76,6 @@ not counting two round trips of the wait for data gained nothing more.
   At 28,000, a trace showed pulls and retries taking more of the links than the trees did. The cold windows admit more than the links carry within a pool's lifetime.
 - **A root cannot see a slow link.** It stops only when the queues to all its children are occupied, and a child on its own machine never is. Stopping for half of them would let faulty children stop the tree.
 - **The empty late rounds had a second use.** They kept out the deadlines that a fast clock refuses. Without them `TestActionsThatAFastClockRefusesStopNoPayment` stalled, so every other late round now defers those actions.
-- **Avoiding any parent that repeats invalid bundles** made 27 of 100 validators leave honest relays, as in an [earlier attempt](faulty-relays-waste-bandwidth.md). A relay that has found one now marks what it
+- **Avoiding any parent that repeats invalid bundles** made 27 of 100 validators leave honest relays, as in an [earlier attempt](bugs/faulty-relays-waste-bandwidth.md). A relay that has found one now marks what it
   passes on as unverified, and none leaves.
 - **Keys of 20 bytes** exceeded a test's bound on the traffic between sites. They have 18. With the former 12, an entry node could find two bundles with one key, and show one to the proposer and one to the voters.

@@ -101,5 +101,5 @@ in its relays, and its own round. It now reports that it is not ready, becomes a
 
 20 processes on six shared cores, at 3,000 a second, one run. The first receipt came 1.2 and 2.1 s after all were restarted, and 1.2 and 0.9 s after partitions of 12 and 9.5 s had healed.
 The page cache stayed warm, and the partition was made by relays and not by dropped packets. No client was slow or stuck afterwards, so the unexplained restarts of [earlier runs](refused-work.md) were not reproduced.
-[slow-resume-after-outage.md](slow-resume-after-outage.md) has the simulated cases. One of 10,000 simulator seeds (109584) resumed after more than 5 s:
+[slow-resume-after-outage.md](bugs/slow-resume-after-outage.md) has the simulated cases. One of 10,000 simulator seeds (109584) resumed after more than 5 s:
 full disks stopped two nodes after the faults had ended, and commits resumed 3.8 s after their return.

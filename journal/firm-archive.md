@@ -41,7 +41,7 @@ nothing by skipping, and a segment of which it holds any block is still verified
 **Wrong guess:** that skipping ended the reads of old blocks. The evidence service scans every height that it has not covered, and read each archived frame to see one header. That hidden pass over
 the whole archive decided for the headers. It now reads only them, and the blocks that have evidence.
 
-[An earlier attempt](pruning-node-backfills-whole-history.md) stopped backfill during an archive outage. Here the archiver only raises the store's pruned height. Backfill waits above the expected height while
+[An earlier attempt](bugs/pruning-node-backfills-whole-history.md) stopped backfill during an archive outage. Here the archiver only raises the store's pruned height. Backfill waits above the expected height while
 that rises, and otherwise fetches everything.
 
 ## The scrub

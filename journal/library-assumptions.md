@@ -36,7 +36,7 @@ No processor without ADX was available. [An emulator](bugs/plain-build-needs-adx
 | blst 0.3.17 | Both pairing calls check the signature's subgroup and refuse a key of infinity. They skip a signature of infinity, which `parse` refuses first | `TestBLSSignatureOutsideTheSubgroupIsRefusedAloneAndInABatch`, `TestBLSKeysThatSumToInfinityAreRefused` |
 | | A weight multiplies the signature and the hashed message. Ours are odd 64-bit numbers from `crypto/rand`, so a false batch passes with probability 2^-63 | `TestInvalidBLSSignaturesDoNotCancelInABatch` |
 | | Bulk addition handles equal points, and starts goroutines only from 768 points | `TestBLSAggregationOfManyEqualPointsVerifies` |
-| | Each running call holds an OS thread, beyond `GOMAXPROCS`, and takes about 72 KiB of its stack at most, [which musl's threads have](musl-build-overflows-stack.md) | `TestBLSAggregationFitsAThreadStackOf128KiB` |
+| | Each running call holds an OS thread, beyond `GOMAXPROCS`, and takes about 72 KiB of its stack at most, [which musl's threads have](bugs/musl-build-overflows-stack.md) | `TestBLSAggregationFitsAThreadStackOf128KiB` |
 | curve25519-voi | Single verification is cofactored, accepts non-canonical points and refuses an unreduced scalar, as [our batch equation](signatures.md) does | `TestEd25519BatchAndSingleVerificationAgreeOnEdgeCases`, `TestBatchVerificationEqualsSingleVerification` |
 | hashtree-bindings 0.2.6 | It equals SHA-256 at every length and writes no further digest. No caller overlaps input and output. Its x86-64 routines take under 1 KiB of their 2 KiB frame. They come as a prebuilt archive, which `go.sum` covers. | `TestHashPairsEqualsSHA256AndStaysInBounds`, only on the instruction set of the machine that runs it |
 | reedsolomon 1.14.2 | Above 256 shards it changes the code; a header allows 128, and no empty shard. Reconstruction detects no wrong shard, so the part's hash is compared | A test that was later removed with the library |

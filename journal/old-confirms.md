@@ -22,4 +22,4 @@ from it to the position, every jump below it has an earlier time, and the chain 
 **Wrong guess:** that this replaces the older rule, which confirms no backfilled block above a gap. It is not needed for safety any more, but a fault test
 states it, and a record of 0.2.0 lists no jumps. It stays.
 
-A backdated block that a node of 0.2.0 had already backfilled needed [a further rule](backdated-block-of-0.2.0.md).
+A backdated block that a node of 0.2.0 had already backfilled needed [a further rule](bugs/backdated-block-of-0.2.0.md).

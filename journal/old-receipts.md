@@ -1,6 +1,6 @@
 # An old receipt decodes 256 rows
 
-**Problem.** A receipt's path needs the hashes of all other rows of its block, so a node decoded and hashed 15,000 rows for one. [Caching the trees](old-repeats-decode-whole-blocks.md) did not help old rows.
+**Problem.** A receipt's path needs the hashes of all other rows of its block, so a node decoded and hashed 15,000 rows for one. [Caching the trees](bugs/old-repeats-decode-whole-blocks.md) did not help old rows.
 Reference tables and statements now hold only positions, so every probable duplicate and every statement entry pays this cost too.
 
 | Option | Outcome |

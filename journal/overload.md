@@ -22,4 +22,4 @@ of the new data path collapsed where 0.2.0 had only slowed down.
 | 250,000 transfers a second | 81% unknown, a block every 7 s | All answered; 198,000 a second executed; 1 lost round; p99 14.0 s |
 | 35,000 a second, one signature each | 83% unknown; 3,500 a second executed | 58% unknown; 9,100 a second executed |
 
-One such block [no longer suffices](firm-suspends-strict-rounds.md).
+One such block [no longer suffices](bugs/firm-suspends-strict-rounds.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 Several fixes change execution, and old blocks must replay. The switch to protocol 2 depended only on the name and height of a stop. A quorum that
-passed that stop on the old release, through `completed_upgrades`, left [a history that did not replay](completed-upgrade-invalidates-history.md).
+passed that stop on the old release, through `completed_upgrades`, left [a history that did not replay](bugs/completed-upgrade-invalidates-history.md).
 The general steps for an upgrade advise exactly that setting.
 
 ## Options

@@ -49,10 +49,10 @@ Four known issues had remained because no step preceded the replacement of a bin
 
 | Issue | Rule now | Deleted |
 |---|---|---|
-| [A restored follower passes a stop](update-stops-above-passed-stop.md) | Every node above an undeclared stop is stopped. The check names the missing entries | Three ways to guess whether a node had run there, and `SKIPPED_STOP` |
-| [A passed stop executes in protocol 2](passed-stop-executes-in-protocol-2.md) | That block executes only with a certificate of its next context | The survey |
-| [An unmarked successor pays again](successor-pays-again.md) | With a genesis of version 1 or 2 that names no reference file, nodes attest and `founding export` runs only with lookalike files or the declaration `first-chain` | |
-| [The upgrade check passes in a shallow clone](checks-pass-without-coverage.md) | It fails | The list of skipped checks |
+| [A restored follower passes a stop](bugs/update-stops-above-passed-stop.md) | Every node above an undeclared stop is stopped. The check names the missing entries | Three ways to guess whether a node had run there, and `SKIPPED_STOP` |
+| [A passed stop executes in protocol 2](bugs/passed-stop-executes-in-protocol-2.md) | That block executes only with a certificate of its next context | The survey |
+| [An unmarked successor pays again](bugs/successor-pays-again.md) | With a genesis of version 1 or 2 that names no reference file, nodes attest and `founding export` runs only with lookalike files or the declaration `first-chain` | |
+| [The upgrade check passes in a shallow clone](bugs/checks-pass-without-coverage.md) | It fails | The list of skipped checks |
 
 The declaration is a file with the chain id. A config key would stop 0.4.0 from starting. A suffix of the stop's name would survive a lost disk, but a vote that forgot it could not be repaired after the stop.
 Clients need no declaration, because validators attest every row. A false declaration cannot be detected.

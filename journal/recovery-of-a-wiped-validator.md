@@ -50,7 +50,7 @@ Run 2 took what the lowest rate takes, so other processes presumably kept those 
 400 heights take about 2 simulated seconds; one at a time they need at least 20.
 
 With an archive, backfill leaves out the heights that the archiver expects to prune, but only while the pruned height keeps rising. An
-[earlier attempt](archive-outage-stops-backfill.md) without that condition stopped during an outage of the archive.
+[earlier attempt](bugs/archive-outage-stops-backfill.md) without that condition stopped during an outage of the archive.
 
 ## Spare capacity
 

@@ -10,33 +10,33 @@ A model read its journal, its closing note, and its changes to existing Go and T
 
 | Bug that it found | State |
 |---|---|
-| The Go verifier accepted two epoch proofs of one epoch | [Fixed](two-epoch-proofs-of-one-epoch.md) |
-| A group settled after its deadline | [Fixed](group-settles-after-deadline.md) |
-| An expired group had no outcome | [Fixed](expired-group-has-no-receipt.md) |
-| Small rows evaded the approval threshold | [Fixed](split-payment-evades-threshold.md) |
-| Hedged receipt requests saturated every node | [Fixed](old-repeats-decode-whole-blocks.md); so is [the decoding of a whole block](old-receipts.md) |
-| Batches that the builder dropped hid later ones | [Fixed](dropped-batches-end-a-cut.md) |
-| One firm's backlog held up, or throttled, a relay's other firms | [Fixed](backlog-starves-firms-of-one-relay.md) |
-| A keep-alive had only 1 s | [Fixed](late-keep-alive-closes-link.md) |
-| A signer record had two encodings | [Fixed](signer-record-not-canonical.md) |
-| A proposer of a later round waited twice for a parent from the future | [Fixed](later-proposer-waits-twice.md) |
-| Complaints against an honest proposer that was ahead, or behind faulty relays | [Fixed otherwise](honest-proposer-gets-complaint.md) |
-| A follower installed snapshots without end | [Fixed](snapshot-never-ends-on-slow-link.md) |
-| One firm could suspend the strict rounds | [Fixed otherwise](firm-suspends-strict-rounds.md) |
-| Commits resumed late after an outage | [Fixed otherwise](slow-resume-after-outage.md), but not measured again on a cluster |
+| The Go verifier accepted two epoch proofs of one epoch | [Fixed](bugs/two-epoch-proofs-of-one-epoch.md) |
+| A group settled after its deadline | [Fixed](bugs/group-settles-after-deadline.md) |
+| An expired group had no outcome | [Fixed](bugs/expired-group-has-no-receipt.md) |
+| Small rows evaded the approval threshold | [Fixed](bugs/split-payment-evades-threshold.md) |
+| Hedged receipt requests saturated every node | [Fixed](bugs/old-repeats-decode-whole-blocks.md); so is [the decoding of a whole block](old-receipts.md) |
+| Batches that the builder dropped hid later ones | [Fixed](bugs/dropped-batches-end-a-cut.md) |
+| One firm's backlog held up, or throttled, a relay's other firms | [Fixed](bugs/backlog-starves-firms-of-one-relay.md) |
+| A keep-alive had only 1 s | [Fixed](bugs/late-keep-alive-closes-link.md) |
+| A signer record had two encodings | [Fixed](bugs/signer-record-not-canonical.md) |
+| A proposer of a later round waited twice for a parent from the future | [Fixed](bugs/later-proposer-waits-twice.md) |
+| Complaints against an honest proposer that was ahead, or behind faulty relays | [Fixed otherwise](bugs/honest-proposer-gets-complaint.md) |
+| A follower installed snapshots without end | [Fixed](bugs/snapshot-never-ends-on-slow-link.md) |
+| One firm could suspend the strict rounds | [Fixed otherwise](bugs/firm-suspends-strict-rounds.md) |
+| Commits resumed late after an outage | [Fixed otherwise](bugs/slow-resume-after-outage.md), but not measured again on a cluster |
 | Two firms with wrong clocks ended a read by refusing its credential | That now takes over a third of the power |
 | Twelve failing simulator seeds | The ten that use no feature pass, though the changed code runs them differently |
-| Resends doubled an overload, and a flood made voters refuse honest blocks | [Fixed in part](overload-lowers-goodput.md): `overload-lowers-goodput`, `saturation-demotes-honest-firms` |
-| A block omitted a timely batch | [Fixed in part](block-omits-timely-batch.md): `timely-batch-omitted` |
-| Endless pulls, false roots and invalid batches | [Fixed in part](faulty-relays-waste-bandwidth.md): `faulty-relays-waste-bandwidth` |
-| A block that split the voters demoted nobody | [Open](split-vote-demotes-nobody.md): `split-vote-demotes-nobody` |
+| Resends doubled an overload, and a flood made voters refuse honest blocks | [Fixed in part](bugs/overload-lowers-goodput.md): `overload-lowers-goodput`, `saturation-demotes-honest-firms` |
+| A block omitted a timely batch | [Fixed in part](bugs/block-omits-timely-batch.md): `timely-batch-omitted` |
+| Endless pulls, false roots and invalid batches | [Fixed in part](bugs/faulty-relays-waste-bandwidth.md): `faulty-relays-waste-bandwidth` |
+| A block that split the voters demoted nobody | [Open](bugs/split-vote-demotes-nobody.md): `split-vote-demotes-nobody` |
 | A retry takes a silent tree; failed confirm collectors, and vanished or catching-up proposers, cost up to 2 s; a lagging root drops early batches | [Fixed later](bounded-delays.md) |
 | A faulty proposer can abstain late without a complaint, lengthen the next timers by a slow decision, or be sent batches alone; silent relays are tried again after 30 s | [Fixed later](bounded-delays.md) |
 | A resend tries other nodes of a failed machine; a new client asks other firms before its second own node | Fixed later; see [submit-first](submit-first.md#choice-of-the-entry-node). Its fixes were not tried: they are speed work, and a resend through another firm now needs attestations |
-| A handshake flood adds 0.4 s; queues and partial messages are bounded for each peer, not each firm; `ListGroups` has no pages, and is charged afterwards | `ListGroups` is [fixed](list-groups-charged-afterwards.md). The rest is open as `resources-not-shared-by-firm`, and no fix was tried. A handshake precedes any credential |
+| A handshake flood adds 0.4 s; queues and partial messages are bounded for each peer, not each firm; `ListGroups` has no pages, and is charged afterwards | `ListGroups` is [fixed](bugs/list-groups-charged-afterwards.md). The rest is open as `resources-not-shared-by-firm`, and no fix was tried. A handshake precedes any credential |
 | A snapshot's size is rounded up to a chunk | Not in this code, by reading: a download is limited to exactly the offered size |
-| The black-box checker only counts unanswered reads | [Fixed](checks-pass-without-coverage.md) |
-| The upgrade check exits with 0 if the git history lacks a release | [Fixed in part](checks-pass-without-coverage.md): `shallow-clone-skips-upgrade-check` |
+| The black-box checker only counts unanswered reads | [Fixed](bugs/checks-pass-without-coverage.md) |
+| The upgrade check exits with 0 if the git history lacks a release | [Fixed in part](bugs/checks-pass-without-coverage.md): `shallow-clone-skips-upgrade-check` |
 
 | Not ported | Why |
 |---|---|

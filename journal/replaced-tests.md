@@ -9,18 +9,18 @@ Each mutation below was applied temporarily, and the tests as they are now faile
 |---|---|---|---|---|
 | `TestEveryGenesisFirmHasAndKeepsSixIndexes` | Five other firms hold [under a third of the power](index-assignment.md) | `TestIndexAssignmentIsFixed` | Weaker: nothing covered 1 to 50 firms. Added `TestEveryFirmOfAValidatorSetKeepsEveryIndex` | Other firms' validators count as siblings |
 | `TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherIndexingFirm` | The same, and an assignment by rank moves most indexes when a validator joins | `TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherFirm` | Weaker: pinned counts replaced a balance within 1. It now also asserts three standard deviations. Hashing cannot meet the old bound: five nodes keep 9, 5, 10, 10 and 5 of 39 other firms | A skewed assignment |
-| `TestOnlyTheOwnFirmOrTwoOthersDecide` | [Two small firms could hide a use](two-firms-at-entry-node.md) | `TestOnlyTheOwnFirmOrOthersWithOverAThirdOfThePowerDecide` | Twelve cases remain, and no firm lacks the assignment any more. None showed that one firm is too few whatever its power. Added `TestTwoNodesOfOneOtherFirmDoNotDecideEvenWithOverAThirdOfThePower` | Power alone decides; two firms alone decide |
+| `TestOnlyTheOwnFirmOrTwoOthersDecide` | [Two small firms could hide a use](bugs/two-firms-at-entry-node.md) | `TestOnlyTheOwnFirmOrOthersWithOverAThirdOfThePowerDecide` | Twelve cases remain, and no firm lacks the assignment any more. None showed that one firm is too few whatever its power. Added `TestTwoNodesOfOneOtherFirmDoNotDecideEvenWithOverAThirdOfThePower` | Power alone decides; two firms alone decide |
 | `TestAnyTwoFirmsDecideIfTheIndexingFirmsRunNoValidators` | Only its name | `TestOtherFirmsDecideForAFirmWithoutAValidator` | The same body | Nobody is asked for such a firm |
-| `TestConflictOfAnUncheckedBatchIsUnknown` | `IsNew` [skipped the check](unchecked-client-double-payment.md). A checked conflict is a certain refusal | `TestRowThatIsDeclaredNewIsCheckedToo` | `ErrReferenceUsed` remains. `unknown` still applies to a draft of other firms. Added `TestConflictOfAnUncheckedDraftIsUnknown` | That draft is `refused` |
-| `TestSuccessorLetsNoKeyPayMoreThanBefore` | Removing roles [did not keep the restrictions](successor-drops-restrictions.md) | `TestSuccessorKeepsThresholdsStatusesAndAllowances` | Weaker: it read no key. It now compares the keys, and runs the same payments on both chains | A `read` key gains `submit` |
-| `TestOnlyALargeAndSlowBlockSuspendsStrictRounds` | [One firm could suspend them](firm-suspends-strict-rounds.md) | `TestOnlyLargeAndSlowBlocksOfAThirdOfThePowerSuspendStrictRounds` | Weaker. It requires exactly one `EnterRound` again | Round 0 is entered twice |
+| `TestConflictOfAnUncheckedBatchIsUnknown` | `IsNew` [skipped the check](bugs/unchecked-client-double-payment.md). A checked conflict is a certain refusal | `TestRowThatIsDeclaredNewIsCheckedToo` | `ErrReferenceUsed` remains. `unknown` still applies to a draft of other firms. Added `TestConflictOfAnUncheckedDraftIsUnknown` | That draft is `refused` |
+| `TestSuccessorLetsNoKeyPayMoreThanBefore` | Removing roles [did not keep the restrictions](bugs/successor-drops-restrictions.md) | `TestSuccessorKeepsThresholdsStatusesAndAllowances` | Weaker: it read no key. It now compares the keys, and runs the same payments on both chains | A `read` key gains `submit` |
+| `TestOnlyALargeAndSlowBlockSuspendsStrictRounds` | [One firm could suspend them](bugs/firm-suspends-strict-rounds.md) | `TestOnlyLargeAndSlowBlocksOfAThirdOfThePowerSuspendStrictRounds` | Weaker. It requires exactly one `EnterRound` again | Round 0 is entered twice |
 
 ## Other changed checks
 
 | Check | Review | Mutation |
 |---|---|---|
-| `TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects` | The expected failure before it required a refusal of the block, but [only execution shows the padding](padded-results-slow-catch-up.md). It could pass without any padded block. It now requires exactly one, tries the smallest padding above the limit, and checks the start and second 29 of the backoff | No size check; twice the tolerance |
-| `TestCredentialErrorOfOneNodeIsNeverARefusal` (`a6f9320`) | The error's text after 1 s of real time [depended on the scheduler](silent-node-hides-credential-error.md). It now requires `ErrTimeout` there. The next test has the old assertion, now also for a paid row | The timeout names no cause |
+| `TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects` | The expected failure before it required a refusal of the block, but [only execution shows the padding](bugs/padded-results-slow-catch-up.md). It could pass without any padded block. It now requires exactly one, tries the smallest padding above the limit, and checks the start and second 29 of the backoff | No size check; twice the tolerance |
+| `TestCredentialErrorOfOneNodeIsNeverARefusal` (`a6f9320`) | The error's text after 1 s of real time [depended on the scheduler](bugs/silent-node-hides-credential-error.md). It now requires `ErrTimeout` there. The next test has the old assertion, now also for a paid row | The timeout names no cause |
 | `TestTimeoutNamesTheCredentialErrorOfAnyNode` | It passed without the fix of `6109e2c`, and without that of `a6f9320`. It now also runs with silent nodes, and detects the first. The second has two tests of its own, which fail without it | Each fix is undone |
 | The tests of `dc16bc4` in `founding/lookalikes_test.go` | They detected six of eight mutations. They passed if `File.Find` ignored the lookalike file, or if a node loaded none for a firm without a reference file. Both are now asserted | Each of eight parts of the fix is undone |
 | `TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant` | It passed with one charge after the whole response. It now bounds the allocations of a refused call. The renewal of the turn has no test | A charge for the last group only |

@@ -3,8 +3,8 @@
 ## Problem
 
 Release 0.4.0 had an admission window that a node's first answer freed, 256 submission slots, a resend budget, and an uplink detector that read TCP statistics.
-None bounded the work between admission and commit, so a client signed whatever the nodes' pools took, and [overload lowered goodput](overload-lowers-goodput.md).
-Firms with backlogs shared one queue. The detector was blind [behind a proxy](slow-uplink-file-never-finishes.md).
+None bounded the work between admission and commit, so a client signed whatever the nodes' pools took, and [overload lowered goodput](bugs/overload-lowers-goodput.md).
+Firms with backlogs shared one queue. The detector was blind [behind a proxy](bugs/slow-uplink-file-never-finishes.md).
 
 ## Design
 

@@ -13,7 +13,7 @@ import (
 var ErrUnattested = errors.New("batch lacks valid attestations of its references")
 
 // CheckAttesters reports whether the entry node and the attestations of bundle make the next block invalid. It checks no
-// signature. See journal/unchecked-client-double-payment.md.
+// signature. See journal/bugs/unchecked-client-double-payment.md.
 func (s *State) CheckAttesters(bundle *types.Bundle) error {
 	current := s.head.Load()
 	if protocol := current.view.Protocol; bundle.IsLegacy() != (protocol < types.Protocol4) {

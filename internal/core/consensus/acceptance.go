@@ -8,7 +8,7 @@ import (
 )
 
 // A validator whose clock is fast refuses every block with an action that isDeadlineOverdue for it. If each quorum needs that
-// validator, only a block without the action can commit until its clockPoll. See journal/fast-clock-deadline-stops-payments.md.
+// validator, only a block without the action can commit until its clockPoll. See journal/bugs/fast-clock-deadline-stops-payments.md.
 const (
 	// deferralFactor multiplies the time to the deadline of the first undecided block. Later deadlines get one more round.
 	deferralFactor = 16

@@ -11,7 +11,7 @@ import (
 )
 
 // A validator whose clock refuses the blocks of firms with over a third of the power asks for the others' clocks. The
-// median of a quorum's lies between two honest ones, and may then accept a block too. See journal/fast-clock-deadline-stops-payments.md.
+// median of a quorum's lies between two honest ones, and may then accept a block too. See journal/bugs/fast-clock-deadline-stops-payments.md.
 const (
 	// A median is valid for medianLifetime, and is renewed after half of that if it is in use.
 	medianLifetime = time.Minute

@@ -5,7 +5,7 @@ import (
 )
 
 // saturationPeriod is how long after a scheduling delay a validator does not blame a proposer for a late or incomplete block.
-// It covers the filtered rounds of a height. See journal/saturation-demotes-honest-firms.md.
+// It covers the filtered rounds of a height. See journal/bugs/saturation-demotes-honest-firms.md.
 const saturationPeriod = 3 * time.Second
 
 // stopwatch sums the periods in which it runs.

@@ -14,7 +14,7 @@ const (
 	// maxSightingAge is the number of heights for which a listed confirm shows that its signer runs.
 	maxSightingAge = 8
 	// maxNoQuorumTimeouts bounds the rounds of a height that a node ends early on the assumption that the validators without a
-	// link have stopped, which only a commit could refute. See journal/cut-links-spin-rounds.md.
+	// link have stopped, which only a commit could refute. See journal/bugs/cut-links-spin-rounds.md.
 	maxNoQuorumTimeouts = 6
 	// minSuspicionAge is how long participation data must have lacked a validator. Frequent blocks often lack the distant ones.
 	minSuspicionAge = 500 * time.Millisecond

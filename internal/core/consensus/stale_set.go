@@ -8,7 +8,7 @@ import (
 )
 
 // The fence asks the validators of this node's own state. Restored validators that are within the fault budget now can
-// have been a quorum of that set, and only the current validators can tell them. See journal/old-backup-signs-again.md.
+// have been a quorum of that set, and only the current validators can tell them. See journal/bugs/old-backup-signs-again.md.
 const (
 	// The discovery period is 1/discoveryPeriodDivisor of the tip's age, and at most maxDiscoveryPeriod.
 	discoveryPeriodDivisor = 4
@@ -72,7 +72,7 @@ func (f *restartFence) detectRollback(view *schedule.View, parentCommit *types.S
 
 // isAwaitingRollbackAnswers reports whether a rolled-back validator has caught up to another set, in which it is in every quorum,
 // and otherPower, which has answered, is under two thirds of the rest. Two quorums of that set can share this validator only.
-// It cannot wait for a quorum without itself: if the set is current, none exists. See journal/backup-forks-in-intermediate-epoch.md.
+// It cannot wait for a quorum without itself: if the set is current, none exists. See journal/bugs/backup-forks-in-intermediate-epoch.md.
 func (f *restartFence) isAwaitingRollbackAnswers(validators *types.ValidatorSet, ownPower, otherPower types.Power) bool {
 	remainingPower := validators.GetTotalPower() - ownPower
 	return f.isRollbackProven && validators.GetHash() != f.startValidatorsHash &&

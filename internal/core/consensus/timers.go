@@ -232,7 +232,7 @@ func (t *roundTimer) scheduleRoundTripCheck() {
 }
 
 // shortenRoundIfFaster restarts the round's timer if the network has become faster, and reports whether it has. It postpones nothing.
-// See journal/stale-delay-stalls-chain.md.
+// See journal/bugs/stale-delay-stalls-chain.md.
 func (t *roundTimer) shortenRoundIfFaster(now time.Duration) bool {
 	if now < t.roundTripCheckAt {
 		return false

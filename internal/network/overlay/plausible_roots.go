@@ -9,7 +9,7 @@ import (
 )
 
 // Any validator can claim to be a root, and looks like an honest one whose parents are faulty. So an entry node sends every
-// bundle only to the claimants that the distances explain. See journal/faulty-relays-waste-bandwidth.md.
+// bundle only to the claimants that the distances explain. See journal/bugs/faulty-relays-waste-bandwidth.md.
 
 // rootsPerSite allows for a root that has replaced a faulty one.
 const rootsPerSite = 2
