@@ -58,7 +58,7 @@ func (a *PostGroup) AppendTo(buffer []byte) []byte {
 }
 
 // ReadPostGroup reads a valid group.
-func ReadPostGroup(reader *codec.Reader) (group PostGroup) {
+func ReadPostGroup(reader *types.Reader) (group PostGroup) {
 	group.visitAction(&visitor{reader: reader})
 	return group
 }

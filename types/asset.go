@@ -121,7 +121,7 @@ func (a Asset) AppendTo(buffer []byte) []byte {
 }
 
 // ReadAsset reads a valid asset.
-func ReadAsset(reader *codec.Reader) (asset Asset) {
+func ReadAsset(reader *Reader) (asset Asset) {
 	asset.read(reader)
 	return asset
 }

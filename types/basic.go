@@ -98,16 +98,16 @@ func NewTime(wallTime time.Time) Time {
 func (t Time) ToTime() time.Time { return time.UnixMilli(int64(t)).UTC() }
 
 // ReadHash reads 32 bytes.
-func ReadHash(reader *codec.Reader) (hash Hash) {
+func ReadHash(reader *Reader) (hash Hash) {
 	reader.ReadInto(hash[:])
 	return hash
 }
 
 // ReadHeight reads an 8-byte height of at most MaxExactInteger.
-func ReadHeight(reader *codec.Reader) Height { return Height(readExactInteger(reader)) }
+func ReadHeight(reader *Reader) Height { return Height(readExactInteger(reader)) }
 
 // ReadTime reads an 8-byte time of at most MaxExactInteger.
-func ReadTime(reader *codec.Reader) Time { return Time(readExactInteger(reader)) }
+func ReadTime(reader *Reader) Time { return Time(readExactInteger(reader)) }
 
 func readExactInteger(reader *codec.Reader) uint64 {
 	value := reader.ReadUint64()

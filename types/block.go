@@ -75,7 +75,7 @@ func (b *Block) AppendTo(buffer []byte) []byte {
 }
 
 // ReadBlock reads a block whose body matches its header. The block aliases the reader's bytes.
-func ReadBlock(reader *codec.Reader) *Block {
+func ReadBlock(reader *Reader) *Block {
 	reader.ExpectVersion("block", blockVersion)
 	header := ReadHeader(reader)
 	report, participation := readScheduleData(reader)
@@ -114,7 +114,7 @@ func (m *Manifest) AppendTo(buffer []byte) []byte {
 }
 
 // ReadManifest reads a manifest whose slice hashes, report and participation data match its header.
-func ReadManifest(reader *codec.Reader) *Manifest {
+func ReadManifest(reader *Reader) *Manifest {
 	manifest := &Manifest{Header: ReadHeader(reader)}
 	manifest.Report, manifest.Participation = readScheduleData(reader)
 	manifest.SliceHashes = make([]Hash, reader.ReadCount(MaxBlockSlices, crypto.HashSize))

@@ -41,6 +41,6 @@ func (c *Complaint) AppendTo(buffer []byte) []byte {
 }
 
 // ReadComplaint reads a complaint. The result does not alias the reader's bytes.
-func ReadComplaint(reader *codec.Reader) Complaint {
+func ReadComplaint(reader *Reader) Complaint {
 	return Complaint{Height: ReadHeight(reader), Firm: string(reader.ReadBytes(MaxNameLength)), Aggregate: ReadAggregate(reader)}
 }

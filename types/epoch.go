@@ -56,7 +56,7 @@ func (p *EpochProof) AppendTo(buffer []byte) []byte {
 }
 
 // ReadEpochProof reads an epoch proof.
-func ReadEpochProof(reader *codec.Reader) *EpochProof {
+func ReadEpochProof(reader *Reader) *EpochProof {
 	proof := &EpochProof{Header: ReadHeader(reader), Commit: ReadCertificate(reader)}
 	if reader.SkipPrefix(validatorChangesPrefix) {
 		proof.ValidatorChanges = readValidatorChanges(reader)

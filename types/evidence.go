@@ -42,7 +42,7 @@ func (s EvidenceStatement) AppendTo(buffer []byte) []byte {
 }
 
 // ReadEvidenceStatement reads an evidence statement.
-func ReadEvidenceStatement(reader *codec.Reader) EvidenceStatement {
+func ReadEvidenceStatement(reader *Reader) EvidenceStatement {
 	return EvidenceStatement{SignedStatement: ReadSignedStatement(reader), ValidatorsHash: ReadHash(reader)}
 }
 
@@ -66,7 +66,7 @@ func (e *Evidence) AppendTo(buffer []byte) []byte {
 }
 
 // ReadEvidence reads evidence.
-func ReadEvidence(reader *codec.Reader) Evidence {
+func ReadEvidence(reader *Reader) Evidence {
 	var contexts *[2]Context
 	if reader.SkipPrefix(evidenceContextsPrefix) {
 		contexts = &[2]Context{ReadContext(reader), ReadContext(reader)}
@@ -80,7 +80,7 @@ func EncodeEvidenceList(list []Evidence) []byte {
 }
 
 // ReadEvidenceList reads the evidence section of a block.
-func ReadEvidenceList(reader *codec.Reader) []Evidence {
+func ReadEvidenceList(reader *Reader) []Evidence {
 	const minEvidenceSize = 256
 	var list []Evidence
 	for range reader.ReadCount(MaxBlockEvidence, minEvidenceSize) {

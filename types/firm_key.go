@@ -2,7 +2,6 @@ package types
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // AppendPublicKey appends the 32 bytes of key.
@@ -11,7 +10,7 @@ func AppendPublicKey(key *crypto.Ed25519PublicKey, buffer []byte) []byte {
 }
 
 // ReadPublicKey reads the 32 bytes of an Ed25519 public key.
-func ReadPublicKey(reader *codec.Reader) (key crypto.Ed25519PublicKey) {
+func ReadPublicKey(reader *Reader) (key crypto.Ed25519PublicKey) {
 	reader.ReadInto(key[:])
 	return key
 }
@@ -22,7 +21,7 @@ func (k *FirmKey) AppendTo(buffer []byte) []byte {
 }
 
 // ReadFirmKey reads a key with its roles, which may be none.
-func ReadFirmKey(reader *codec.Reader) FirmKey {
+func ReadFirmKey(reader *Reader) FirmKey {
 	key := FirmKey{PublicKey: ReadPublicKey(reader), Roles: Roles(reader.ReadUint8())}
 	if key.Roles > KnownRoles {
 		reader.Fail("key %s has unknown roles %d", key.PublicKey, key.Roles)

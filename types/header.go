@@ -51,7 +51,7 @@ func (c *Context) Validate() error {
 }
 
 // ReadContext reads a context.
-func ReadContext(reader *codec.Reader) Context {
+func ReadContext(reader *Reader) Context {
 	version, validatorsEpoch := ContextVersion1, Epoch(0)
 	if reader.SkipPrefix(byte(ContextVersion2)) {
 		version, validatorsEpoch = ContextVersion2, Epoch(reader.ReadUint64())
@@ -124,7 +124,7 @@ func (p *Payload) AppendTo(buffer []byte) []byte {
 }
 
 // ReadPayload reads a payload.
-func ReadPayload(reader *codec.Reader) Payload {
+func ReadPayload(reader *Reader) Payload {
 	return Payload{
 		Time: ReadTime(reader), Proposer: reader.ReadUint16(),
 		TransactionRoot: ReadHash(reader), EvidenceRoot: ReadHash(reader), ParticipationHash: ReadHash(reader),
@@ -148,7 +148,7 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 }
 
 // ReadHeader reads a header.
-func ReadHeader(reader *codec.Reader) Header {
+func ReadHeader(reader *Reader) Header {
 	return Header{Context: ReadContext(reader), Payload: ReadPayload(reader)}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // Parameters are the consensus parameters.
@@ -148,7 +147,7 @@ func (p *Parameters) AppendTo(buffer []byte) []byte {
 }
 
 // ReadParameters reads valid parameters.
-func ReadParameters(reader *codec.Reader) Parameters {
+func ReadParameters(reader *Reader) Parameters {
 	var parameters Parameters
 	if reader.SkipPrefix(blockWorkPrefix) {
 		if parameters.MaxBlockWork = Work(reader.ReadUint64()); parameters.MaxBlockWork == 0 {

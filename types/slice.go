@@ -132,7 +132,7 @@ func decodeSliceInPlace(data []byte) (*Slice, error) {
 }
 
 // ReadSlice reads the rest of outer, whose HashPart is hash, as a slice. The slice aliases the reader's bytes.
-func ReadSlice(outer *codec.Reader, hash Hash) (*Slice, error) {
+func ReadSlice(outer *Reader, hash Hash) (*Slice, error) {
 	return DecodeHashedSlice(outer.ReadFixed(outer.GetRemainingCount()), hash, nil)
 }
 

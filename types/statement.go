@@ -73,7 +73,7 @@ func (s Statement) AppendTo(buffer []byte) []byte {
 }
 
 // ReadStatement reads a valid statement.
-func ReadStatement(reader *codec.Reader) Statement {
+func ReadStatement(reader *Reader) Statement {
 	statement := Statement{Type: StatementType(reader.ReadUint8()), Height: ReadHeight(reader), Round: Round(reader.ReadUint32())}
 	if statement.Type != Timeout {
 		statement.ParentTime, statement.ContextHash, statement.ValueHash = ReadTime(reader), ReadHash(reader), ReadHash(reader)
@@ -106,7 +106,7 @@ func (a Aggregate) AppendTo(buffer []byte) []byte {
 }
 
 // ReadAggregate reads an aggregate. The result does not alias the reader's bytes.
-func ReadAggregate(reader *codec.Reader) Aggregate {
+func ReadAggregate(reader *Reader) Aggregate {
 	aggregate := Aggregate{Signers: slices.Clone(reader.ReadBytes(MaxBitmapBytes))}
 	reader.ReadInto(aggregate.Signature[:])
 	return aggregate
@@ -125,7 +125,7 @@ func (c Certificate) AppendTo(buffer []byte) []byte {
 }
 
 // ReadCertificate reads a certificate.
-func ReadCertificate(reader *codec.Reader) Certificate {
+func ReadCertificate(reader *Reader) Certificate {
 	return Certificate{Round: Round(reader.ReadUint32()), Aggregate: ReadAggregate(reader)}
 }
 
@@ -146,6 +146,6 @@ func (s SignedStatement) AppendTo(buffer []byte) []byte {
 }
 
 // ReadSignedStatement reads a signed statement.
-func ReadSignedStatement(reader *codec.Reader) SignedStatement {
+func ReadSignedStatement(reader *Reader) SignedStatement {
 	return SignedStatement{Statement: ReadStatement(reader), Aggregate: ReadAggregate(reader)}
 }

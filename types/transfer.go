@@ -68,7 +68,7 @@ func (t *Transfer) getEncodedSize() int {
 }
 
 // ReadTransfer reads a valid transfer.
-func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
+func ReadTransfer(reader *Reader) (transfer Transfer) {
 	transfer.readFields(reader)
 	transfer.Reference = strings.Clone(transfer.Reference)
 	return transfer

@@ -54,7 +54,7 @@ func (v *Validator) AppendTo(buffer []byte) []byte {
 }
 
 // ReadValidator reads a validator; NewValidatorSet validates it.
-func ReadValidator(reader *codec.Reader) Validator {
+func ReadValidator(reader *Reader) Validator {
 	validator := Validator{Name: reader.ReadString(MaxNameLength), Firm: reader.ReadString(MaxNameLength), Power: Power(reader.ReadUint64())}
 	reader.ReadInto(validator.PublicKey[:])
 	reader.ReadInto(validator.ProofOfPossession[:])
@@ -190,7 +190,7 @@ func (s *ValidatorSet) AppendTo(buffer []byte) []byte {
 }
 
 // ReadValidatorSet reads a structurally valid set, or returns nil and fails the reader.
-func ReadValidatorSet(reader *codec.Reader) *ValidatorSet {
+func ReadValidatorSet(reader *Reader) *ValidatorSet {
 	const minValidatorSize = 300
 	validators := make([]Validator, reader.ReadCount(MaxValidators, minValidatorSize))
 	for index := range validators {

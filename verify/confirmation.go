@@ -21,7 +21,7 @@ func (p *CommitProof) AppendTo(buffer []byte) []byte {
 }
 
 // ReadCommitProof reads a commit proof.
-func ReadCommitProof(reader *codec.Reader) *CommitProof {
+func ReadCommitProof(reader *types.Reader) *CommitProof {
 	return &CommitProof{Header: types.ReadHeader(reader), Commit: types.ReadCertificate(reader)}
 }
 

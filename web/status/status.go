@@ -36,12 +36,15 @@ var pageTemplate = template.Must(template.New("page.gohtml").Funcs(template.Func
 	"formatDuration": formatDuration, "formatCulprits": formatCulprits,
 }).ParseFS(files, "page.gohtml"))
 
+// Verdict is the result of the diagnosis that zuvaro status prints.
+type Verdict = health.Verdict
+
 // Snapshot is all that the page shows besides evidence. Every field is public.
 type Snapshot struct {
 	ChainName, NodeName string
 	ChainID             types.Hash
 	// Verdict, Explanation, Alarms and Notices are those of zuvaro status.
-	Verdict         health.Verdict
+	Verdict         Verdict
 	Explanation     string
 	Alarms, Notices []string
 	// IsStopped says that governance has stopped the chain for an upgrade.
