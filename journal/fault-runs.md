@@ -362,10 +362,12 @@ One generator feeds the ledger alone, the simulator and real processes. The simu
 | | Rows that each fit a daily threshold could exceed it as one offset set | The check is cumulative |
 | | A batch with a deadline every 200 ms had one inside every block's interval, so no proposer could ever take it | A row expires two intervals early |
 | | One firm's expiries could hold another's reservation for 40 blocks, and a cycle could use up a member's budget | Both are charged otherwise |
-| Reading the code, then 32,768 rows on a devnet | Two long queues advanced their offsetting cursors in lockstep, and a pair that fitted had not settled after 40 s | Pseudorandom steps: 1.1 and 3.3 s |
+| Reading the code, then 32,768 rows on a devnet | Two long queues advanced their offsetting cursors in lockstep, and a pair that fitted had not settled after 40 s | Pseudorandom steps: 1.1 and 3.3 s. After the share was halved to 2,048: 9, 9 and 31 s, and twice over 40 s, at 250 ms a block. The chance falls with the square of the length, and the check now uses queues of four shares again |
 | The model | The id of a matched second side approved nothing | It does |
 | Reading the API | A payee of a waiting group could list the rows to other payees | It lists its own |
 | The commands | `instruction cancel` gave one answer for settled, cancelled and not yet arrived; `transfer get` exited with 0 for a waiting row | Both name the state |
+| Two gateways that started at once | One found no token. So do 2 of 200 `key show`, four at a time, and none of 200 in turn; probably SoftHSM was rewriting its token file | It fails at the start, with an error |
+| 9,000 simulator seeds from 700,000 | Seed 703,396: a complaint against an honest proposer could be certified on timely links | It would lose turns; no answer is wrong |
 | A mutant | No test noticed that offsetting woke no queue. The model needs 19 seeds, because the next pass settles most such rows anyway | A test with a cycle |
 
 The model found no wrong balance or double payment in the ledger. Its other disagreements were rules that the design had left open: which rows have an id,
