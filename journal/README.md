@@ -54,6 +54,10 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [One window for each firm, at the entry node](admission-window.md)
 - [Flow control between an entry node and a block](data-path-flow-control.md)
 - [Overload of the links](slow-links.md)
+- [Shares by weight](weighted-shares.md)
+- [Silent relays, false roots and bundles for the proposer alone](silent-relays.md)
+- [Validators that return together](returning-validators.md)
+- [A minority of slow machines](slow-machines.md)
 - [False alarms turned an overload into a collapse](false-alarms-in-overload.md)
 - [Block limits, jobs and buffers](block-limits.md)
 - [Scheduling near saturation, and the slowest requests](saturation-scheduling.md)

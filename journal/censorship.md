@@ -70,3 +70,8 @@ Wrong guess: saving the pace's tokens for the early cut after two censors. It ch
 
 A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only actions with a deadline, which honest proposers may defer.
 An offer counts for two heights, so with a block interval below about 200 ms it probably binds nobody. That was not measured.
+
+## The second censor in a row
+
+The three seeds pass now. A quorum can need every honest complaint, and one voter had no binding offer: a backdated parent made the block due at once although it took an interval;
+a round had one pass however long it lasted; or the pass missed a bundle in a running job. With 200 validators on 32 cores, `transfer-censorship` then had a p99 of 2.1 s and a slowest transfer of 3.2 s (one run).

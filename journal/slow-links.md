@@ -69,3 +69,17 @@ Any parent can make it, so it may only ration repairs. It adds 250 ms to the bun
 
 The mean is 72% of the capacity at twice and at five times that load, against 90% for processors. In the bad seeds one proposer still names bundles that a machine lacks, the round
 is lost, and that machine then fetches whole blocks. No overload was measured on real links.
+
+## The bad seeds
+
+The goodput of 8 validators was bimodal by seed, from 4,600 to 11,000. **Wrong guesses:** a longer lead, no avoidance and later pulls each changed nothing. A trace of the schedule showed that the first seconds
+demoted honest roots, whose trees then moved to machines that had roots already.
+
+| Change, each with those above it | Goodput of seeds 1 to 10 |
+|---|---|
+| A demoted validator stays a parent | 7,180 to 11,520 |
+| No pull is answered into an occupied queue | 8,873 to 11,420 |
+| No root gives the proposer an early copy | 10,047 to 11,790 |
+| A root waits up to 1 s for its last busy link, and the lead is 500 ms | 10,207 to 12,927 |
+
+These replace the figures of the section above. With 16 validators, eight seeds at twice and five times the capacity had 19,327 to 21,933, and a quiet p99 of 2.0 to 3.0 s. The honest roots are still demoted.
