@@ -6,7 +6,7 @@ The options in the first table were decided by argument.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where is a payment's identity? | On the ledger: the reference is the UETR | A store of seen messages must be shared between copies and survive a lost disk. `MsgId` changes when a sender rebuilds a message |
-| Which accounts does a message move? | Those of `InstgAgt` and `InstdAgt`, from a file | `DbtrAcct` and `CdtrAcct` are customers' numbers in the public samples, and could equal a stranger's ledger account. The ledger has no BIC directory |
+| Which accounts does a message move? | Those of `InstgAgt` and `InstdAgt`, from a file | `DbtrAcct` and `CdtrAcct` are customers' numbers in the public samples, and could equal a stranger's ledger account. Agents now come from the ledger first |
 | An advice (`COVE`) | Refused | Settling the first message with a UETR pays once, but to the wrong party: an advice names the last agent, and its cover the next one |
 | A message that is refused as a whole | An HTTP error | A pacs.002 with `RJCT` speaks about the UETR. A paid message that is sent again after the agents file has changed would be booked as rejected |
 | Another firm's debit account | Refused before signing | The ledger's `not_account_owner` uses up the UETR, which an intermediary needs for its own leg |
@@ -16,6 +16,16 @@ The options in the first table were decided by argument.
 | PKCS #11 in the SDK | A package that registers itself on import | A direct import gives every SDK program cgo |
 
 An HSM signs deterministically. The SDK tells its own execution from another's by the row salts, which come from the signatures, so such a key signs only batches with a nonce.
+
+## Deadlines, cancellations and payees
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| `RjctTm`, `TillTm` and `CLSTm` | The earliest is the deadline of a waiting row. Each needs a date and an offset from UTC | Settling after `TillTm` is late money. The gateway's own zone or day would make a resend mean something else |
+| A cancellation's reference | Random, and sent only if a lookup finds the payment open. The answer is the payment's own verified end | With a reference from the UETR, one early or refused attempt would be the answer to every later one |
+| A camt.056 before its payment | Pending | Using up the UETR would answer the payment with a conflict, which reads as "may have paid" |
+| The payee changes its default account between two sendings | A repeat, if the first use paid that firm that amount | A row's content is its accounts, so the SDK alone reports a paid message as refused |
+| The ledger's BICs and default accounts | Cached, read again in the background after 2 s, unused after 10 s | A read for each message costs a round trip and a read barrier |
 
 ## Measurements
 
