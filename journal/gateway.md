@@ -70,3 +70,8 @@ By CPU time, 10,000 pacs.009 a second need 2.1 to 3.4 of the 8 cores, so `encodi
 
 PKCS #11 cannot cancel a call, so a caller gives up after 20 s while the call keeps its thread. Opening a new session instead would recover from a hang that never ends,
 but would leak a thread for each attempt, and a library may hold a global lock in such a call.
+
+## A token that another process is rewriting
+
+SoftHSM reads its tokens only at `C_Initialize`, and each login rewrites the token's file. Of 4,000 starts, eight at a time, 109 found no token and 3 no PIN. Initializing again, up to five times, left 1 and 2;
+the limit is now ten. No test covers this, because the race cannot be forced.

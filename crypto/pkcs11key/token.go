@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/miekg/pkcs11"
 
@@ -22,6 +23,8 @@ const (
 	mechanismGenerateEdwardsKey = 0x1055
 	mechanismEdDSA              = 0x1057
 )
+
+const maxInitializationCount, initializationDelay = 10, 50 * time.Millisecond
 
 var (
 	ed25519Identifier = asn1.ObjectIdentifier{1, 3, 101, 112}
@@ -46,7 +49,7 @@ type tokenKey struct {
 
 func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err error) {
 	k := &tokenKey{uri: uri, calls: newCallQueue()}
-	if k.module, err = loadModule(uri["module-path"]); err != nil {
+	if err = k.loadModule(uri["module-path"]); err != nil {
 		return nil, err
 	}
 	if err = k.openSession(); err == nil && isNew {
@@ -81,17 +84,28 @@ func (k *tokenKey) checkKeyPair() error {
 	return err
 }
 
-func loadModule(path string) (*pkcs11.Ctx, error) {
+// loadModule initializes the library again while it lacks the token. SoftHSM reads its tokens only then, and skips one whose
+// file the login of another process is rewriting.
+func (k *tokenKey) loadModule(path string) error {
 	initializationMutex.Lock()
 	defer initializationMutex.Unlock()
-	module := pkcs11.New(path)
-	if module == nil {
-		return nil, fmt.Errorf("module-path %q cannot be loaded as a PKCS #11 library", path)
+	if k.module = pkcs11.New(path); k.module == nil {
+		return fmt.Errorf("module-path %q cannot be loaded as a PKCS #11 library", path)
 	}
-	if err := module.Initialize(); err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
-		return nil, fmt.Errorf("initialize %s: %w", path, err)
+	for attemptCount := 1; ; attemptCount++ {
+		if err := k.module.Initialize(); errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
+			return nil // Other keys may have sessions.
+		} else if err != nil {
+			return fmt.Errorf("initialize %s: %w", path, err)
+		}
+		if _, err := k.findSlot(); err == nil || attemptCount == maxInitializationCount {
+			return nil // openSession reports a missing token.
+		}
+		if err := k.module.Finalize(); err != nil {
+			return fmt.Errorf("finalize %s: %w", path, err)
+		}
+		time.Sleep(initializationDelay)
 	}
-	return module, nil
 }
 
 func (k *tokenKey) findSlot() (uint, error) {

@@ -33,8 +33,12 @@ func TestKeySignsAfterItsSessionEnds(t *testing.T) {
 	if _, err := GenerateKey(uri); err == nil || !strings.Contains(err.Error(), "already has") {
 		t.Errorf("generating the key again returned %v", err)
 	}
-	module, _ := loadModule(modulePath)
-	slot, _ := (&tokenKey{module: module}).findSlot()
+	token := new(tokenKey)
+	if err := token.loadModule(modulePath); err != nil {
+		t.Fatal(err)
+	}
+	module := token.module
+	slot, _ := token.findSlot()
 	for _, step := range []struct{ pin, expectedError string }{{"123456", ""}, {"111111", "CKR_PIN_INCORRECT"}, {"111111", "refused it before"}, {"123456", ""}} {
 		if err := module.CloseAllSessions(slot); err != nil {
 			t.Fatal(err)
