@@ -43,6 +43,18 @@ Global network, 15,000 a second, cut off for 15 s. The first four changes of the
 
 The last changes ended the waits that they aimed at: a late check now takes 15 to 110 ms. They did not move the worst firm's p99 beyond the noise between allocations.
 
+Regional network, 100,000 a second, four machines or a site cut off:
+
+| Build | p99; worst firm; slowest, s | Finding |
+|---|---|---|
+| `08e27918`, trees without distance | 14.0; 15.7; 19.9 | Two nodes took all failed-over load |
+| `9e9512ae`, the same | 12.3; 16.0; 22.6 | Lost rounds after the cut and the return shrank the windows for 35 s |
+| `9e9512ae` | 46.5; 53.0; 57.9 | [Slow machines](slow-machines.md), before any fault |
+| `44d76e68` | 5.8; 8.0; 11.6 | One lost round in the first seconds of a new chain. The cut and the return added under 0.5 s |
+| `b57e885d` | 3.29; 4.19; 4.6, then 3.15; 4.88; 5.6, then 3.38; 3.92; 5.2 | One load machine lost over 40% of its busy time to the host. The other's firms had 1.77, 1.51 and 3.12 s, so the third run missed on its own. Not traced further |
+
+After all 200 validators were killed, the first receipt came 6.4 s after their start: on one of them, 2.7 s to open its data, 1.5 s to link and hear a quorum, and 1.7 s for the fence's rounds and a lost one.
+
 ## What remains
 
 The worst firm is one at the furthest site that fails together with the largest firm. Finding its node silent takes up to 0.6 s: a probe interval, two round trips and the hedge delay.

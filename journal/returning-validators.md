@@ -22,3 +22,5 @@ A parent serves a block as soon as it has verified its certificate, and otherwis
 
 Without spare capacity, catch-up also pauses between blocks, but applies two an interval, and a source serves old blocks at a lower rate. The gain of these two was not measured.
 With 200 validators on 32 cores, a restart of 50 still gave a p99 of up to 6.9 s in the following ten seconds (one run). Their start and their catch-up were not separated.
+
+On 40 real machines at 100,000 a second, one run, each of the 20 s after four machines returned had a p99 of 1.5 to 1.8 s, against 1.3 to 1.6 s while they were away. State sync under that load was not measured.

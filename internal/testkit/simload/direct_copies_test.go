@@ -7,6 +7,8 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -34,4 +36,36 @@ func TestBatchesThatOnlyTheProposerIsSentDoNotDelayTheOthers(t *testing.T) {
 	if latency := modelchain.Must(cluster.Run(testLoad)).GetLatency(0.99); latency > 1800*time.Millisecond {
 		t.Errorf("p99 is %v, expected at most 1.8 s", latency)
 	}
+}
+
+// sendToProposerSiteOnly makes sender forward a batch of about 40 kB every period, only to the root at the current proposer's site.
+func (c *Cluster) sendToProposerSiteOnly(sender *Node, period time.Duration) {
+	sender.TakesNoLoad = true
+	c.Schedule(period, func() {
+		if c.sendToProposerSiteOnly(sender, period); len(c.blockHashes) < startHeight {
+			return
+		}
+		view, transfers, debit := sender.State.GetView(), make([]types.Transfer, 1000), types.AccountID(sender.Firm)
+		for index := range transfers {
+			transfers[index] = types.Transfer{Debit: debit, Credit: debit + types.AccountID(len(c.Chain.Genesis.Firms)), Amount: 1, Reference: fmt.Sprintf("%024d-%04d", c.GetTime(), index)}
+		}
+		const messageVersion = 3
+		bundle := c.signBundle(sender, c.Chain.SignTransfers(view.GetHeight()-1, transfers...)).Bytes
+		site, tree := c.Nodes[view.GetProposer(sender.GetStatus().Position.Round)].Endpoint.Location.Site, broadcast.NewBundle(bundle).Key.GetTree()
+		for _, node := range c.Nodes {
+			if node.Endpoint.Location.Site == site && node.Overlay.GetTopology().RootTrees.Contains(tree) {
+				sender.Endpoint.Send(node.Endpoint.ID, transport.Mempool, codec.AppendBytes([]byte{messageVersion, byte(tree)}, bundle))
+			}
+		}
+	})
+}
+
+func TestBatchesThatOnlyTheProposersSiteIsSentDoNotDelayTheOthers(t *testing.T) {
+	cluster := newTestCluster(simnet.NewGlobalTopology())
+	cluster.sendToProposerSiteOnly(cluster.Nodes[len(cluster.Nodes)-1], 40*time.Millisecond)
+	var violation error
+	if latency := modelchain.Must(cluster.Run(testLoad)).GetLatency(0.99); latency > 1800*time.Millisecond {
+		violation = fmt.Errorf("p99 is %v, expected at most 1.8 s", latency)
+	}
+	knownissue.ExpectFailure(t, "partial-forwarding-delays-blocks", violation)
 }
