@@ -32,7 +32,11 @@ func TestRandomFaultsBreakNoPromiseWithVoteGroups(t *testing.T) {
 
 // These runs check the fair schedule, and that no honest proposer is complained about.
 func TestTimelyRunsBreakNoPromiseWithVoteGroups(t *testing.T) {
-	for seed := range *groupedSeedCount / 4 {
+	count := *groupedSeedCount / 4
+	if testing.Short() {
+		count /= 3 // Seed 3 draws a run of maxTimelyHeights, which takes over a minute.
+	}
+	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			scheduler := simnet.NewScheduler(seed)
