@@ -97,9 +97,12 @@ archived_height=$(get_field last_height <"$work/verdict.json")
 
 echo "== 6. Rebuild v000 from its archive, while every other node is down"
 rm -r "$home/data" "$home/accounts.bin"
-zuvaro archive restore --home "$home"
+# A restore also takes a segment that the node had written, but not yet listed in the manifest, when it stopped.
+zuvaro archive restore --home "$home" | tee "$work/restore.txt"
+restored_height=$(sed -n 's/^restored heights [0-9]* to \([0-9]*\) .*/\1/p' "$work/restore.txt")
+((${restored_height:-0} >= archived_height)) || fail_example "the restore ends below height $archived_height"
 zuvaro devnet restart --dir "$devnet" v000
-wait_until "v000 reports height $archived_height" has_v000_height "$archived_height"
+wait_until "v000 reports height $restored_height" has_v000_height "$restored_height"
 
 echo "== 7. Let it rejoin, and ask again"
 zuvaro devnet up --dir "$devnet"
