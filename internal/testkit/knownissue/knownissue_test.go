@@ -39,8 +39,9 @@ func findExpectedFailures(t *testing.T, repository fs.FS) map[string]string {
 	return pathByID
 }
 
-func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
-	repository := os.DirFS("../../..")
+// readKnownIssues returns the README's section "Known issues", followed by docs/known-issues.md.
+func readKnownIssues(t *testing.T, repository fs.FS) string {
+	t.Helper()
 	readme, err := fs.ReadFile(repository, "README.md")
 	if err != nil {
 		t.Fatal(err)
@@ -50,15 +51,23 @@ func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
 		t.Fatal(`README.md has no section "Known issues"`)
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return section + "\n" + string(page)
+}
 
+func TestKnownIssuesAreExactlyTheExpectedFailures(t *testing.T) {
+	repository := os.DirFS("../../..")
 	pathByID := findExpectedFailures(t, repository)
-	for _, row := range rowPattern.FindAllStringSubmatch(section, -1) {
+	for _, row := range rowPattern.FindAllStringSubmatch(readKnownIssues(t, repository), -1) {
 		if pathByID[row[1]] == "" {
-			t.Errorf("README.md lists the known issue %q twice, or no test passes it to ExpectFailure", row[1])
+			t.Errorf("README.md and docs/known-issues.md list the id %q twice, or no test passes it to ExpectFailure", row[1])
 		}
 		delete(pathByID, row[1])
 	}
 	for id, path := range pathByID {
-		t.Errorf(`%s passes the id %q to ExpectFailure, expected a string literal that README.md lists under "Known issues"`, path, id)
+		t.Errorf("%s passes the id %q to ExpectFailure, expected a string literal that docs/known-issues.md or README.md lists", path, id)
 	}
 }
