@@ -1,13 +1,19 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestBacklogOfAnOutageSharesItsReferenceChecks(t *testing.T) {
@@ -81,5 +87,95 @@ func TestDamagedReferenceIsRefusedUnlessItIsDeclaredOriginalOrUsed(t *testing.T)
 		first := f.settle(c, row)
 		f.requireStatus(client.StatusSettled, first...)
 		f.requireSamePositions(first, f.settle(c, newRow(0, reference, 1)))
+	}
+}
+
+func TestStaleOwnIndexCausesNoRefusalOfAPaidRow(t *testing.T) {
+	t.Parallel()
+	f, first, second, damaged := newFixture(t, longWindow), newRow(0, "INV-A", 1), newRow(0, "INV-B", 2), newRow(0, "15-Mar", 3)
+	payer, original := f.newClient(0), damaged
+	frozenHeight := f.settle(payer, first)[0].Height
+	original.IsReferenceOriginal = true
+	f.requireStatus(client.StatusSettled, f.settle(payer, second)[0], f.settle(payer, original)[0])
+	f.setFaults(nodeFaults{frozenHeight: frozenHeight, failsReadBarrier: true}, 0)
+	for name, rows := range map[string][]client.Transfer{"group": {first, second}, "damaged reference": {damaged}} {
+		for index, result := range f.settle(f.newClient(0), rows...) {
+			if result.Status != client.StatusSettled || !result.IsRepeat {
+				t.Errorf("%s: row %d is %s (error: %v), expected a settled repeat", name, index, result.Status, result.Err)
+			}
+		}
+	}
+}
+
+func TestUseBetweenCheckAndAdmissionRefusesNoOtherRowOfTheBatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 8*shortWindow)
+	rows := newRows(0, "row-", 3)
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED}, refusedReference: rows[1].Transfer.Reference})
+	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Minute, MaxLinger: time.Minute})
+	results := f.submitEach(c, rows)
+	go func() { _ = c.Flush(t.Context()) }() // It ends the linger period, so the rows share a batch.
+	f.waitUntil(func() bool { return f.getSubmissionCount() > 0 })
+	signer, _ := c.GetSigner(rows[1].Firm)
+	f.update(func() {
+		body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: f.chain.GetHeight(), Signers: []types.Signer{signer}, Transfers: []types.Transfer{rows[1].Transfer}}
+		body.CheckedHash = f.chain.Blocks[body.CheckedHeight-1].Header.GetHash()
+		batch, err := body.Sign(f.chain.ID, f.newConfig(0).Keys[0].PrivateKey)
+		if f.pool = append(f.pool, batch); err != nil {
+			t.Error(err)
+		}
+	})
+	f.flush(c)
+	f.requireStatus(client.StatusSettled, results...)
+}
+
+const fakeCaseCount = 20
+
+func (n *fakeNode) ListEvidence(ctx context.Context, _ *connect.Request[zuvarov1.ListEvidenceRequest]) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+	if listEvidence := n.faults.Load().listEvidence; listEvidence != nil {
+		cases := listEvidence(ctx)
+		return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: cases, TotalCount: uint32(len(cases))}), ctx.Err()
+	}
+	if cases := n.faults.Load().evidence; cases != nil {
+		return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: cases, TotalCount: uint32(len(cases))}), nil
+	}
+	page := &zuvarov1.ListEvidenceResponse{TotalCount: fakeCaseCount}
+	for index := range fakeCaseCount {
+		page.Cases = append(page.Cases, &zuvarov1.EvidenceCase{Id: fmt.Sprintf("%064x", index), CommittedHeight: 1})
+	}
+	return connect.NewResponse(page), nil
+}
+
+// newClientWithChangingRule returns a client without an own node, whose other firms alternate between being and not being a quorum.
+func newClientWithChangingRule(t *testing.T) (*fixture, *client.Client) {
+	f := newFixture(t, longWindow)
+	f.nodes[0].kill()
+	c := f.newClient(0)
+	go func() {
+		for t.Context().Err() == nil {
+			c.SetConvictedFirms(proofchain.GetFirmName(1), proofchain.GetFirmName(2))
+			runtime.Gosched()
+			c.SetConvictedFirms()
+			for range 4 {
+				runtime.Gosched()
+			}
+		}
+	}()
+	return f, c
+}
+
+func TestReferenceCheckSurvivesAChangeOfTheWitnessRule(t *testing.T) {
+	f, c := newClientWithChangingRule(t)
+	for index := range 50 {
+		f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, fmt.Sprint("row-", index), 1))...)
+	}
+}
+
+func TestEvidenceListIsWholeAcrossAChangeOfTheWitnessRule(t *testing.T) {
+	_, c := newClientWithChangingRule(t)
+	for range 50 {
+		if cases, err := c.ListEvidence(t.Context()); err != nil || len(cases) != fakeCaseCount {
+			t.Fatalf("got %d cases and error %v, expected %d", len(cases), err, fakeCaseCount)
+		}
 	}
 }

@@ -6,4 +6,4 @@
 
 **Fix.** Consensus, the inboxes, the mempool, the broadcast service and the overlay remove an entry once it equals a new one. A distrust is forgotten 16 minutes after its end.
 
-**Tests.** `former_peers_test.go` in each of those packages.
+**Tests.** A `TestFormerPeer…` test in each of those packages.

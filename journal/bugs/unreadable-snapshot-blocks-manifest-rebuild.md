@@ -12,4 +12,4 @@ authenticated as before. Epoch proofs are written before their segment, because 
 
 **Cost.** A node is not ready during a rebuild. An attempt during an outage makes up to three more requests, or six if listing works.
 
-**Tests.** `TestRepairDependsOnNoSingleObject` tries 240 combinations of up to three flipped, missing or unreadable objects; 112 failed before. The others are beside it in `combined_damage_test.go`.
+**Tests.** `TestRepairDependsOnNoSingleObject` tries 240 combinations of up to three flipped, missing or unreadable objects; 112 failed before. The others are beside it in `damage_test.go`.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -168,4 +169,14 @@ func (e *actionExecution) resolveBond(firm *Firm, resolution *action.ResolveOffe
 		}
 	}
 	return refusal
+}
+
+// ListConvictedFirms returns the names of the firms with a validator whose conviction the directory remembers.
+func (d *Directory) ListConvictedFirms() (firms []string) {
+	for index := range d.Tenures {
+		if tenure := &d.Tenures[index]; tenure.IsConvicted && !slices.Contains(firms, tenure.Firm) {
+			firms = append(firms, tenure.Firm)
+		}
+	}
+	return firms
 }

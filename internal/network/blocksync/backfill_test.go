@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -130,5 +131,96 @@ func TestBackfillIsNotSlowedByALoweredBlockLimit(t *testing.T) {
 	node = cluster.startNodeWithGap(3, nil)
 	if elapsed := node.measureBackfill(); elapsed > time.Second {
 		t.Errorf("backfill of 20 heights took %v, expected at most 1s", elapsed)
+	}
+}
+
+// measureBackfillTime returns the simulated time of a backfill from three peers, one of which delays each chunk by chunkDelay.
+func measureBackfillTime(t *testing.T, seed uint64, chunkDelay time.Duration) time.Duration {
+	const slowPeerIndex = 2
+	cluster := startSnapshotCluster(t, seed, 10)
+	cluster.network.MinDelay, cluster.network.MaxDelay = time.Millisecond, 2*time.Millisecond
+	node := cluster.startNode(3, func(config *Config) { config.StateSyncLag = 20 })
+	cluster.waitUntil(2*time.Second, "state sync", node.isAtTip)
+	if len(node.store.GetMissingHeights()) == 0 {
+		t.Fatal("state sync left no missing heights")
+	}
+	cluster.network.Intercept = func(sent *simnet.Message) bool {
+		if _, isChunk := modelchain.Must(decodeMessage(sent.Payload)).(*chunkResponse); !isChunk || sent.From.Label != slowPeerIndex {
+			return true
+		}
+		cluster.network.Deliver(*sent, chunkDelay)
+		return false
+	}
+	startTime := cluster.GetTime()
+	node.requireCompleteHistory()
+	return cluster.GetTime() - startTime
+}
+
+// Backfill has one source at a time, and the slow one answers just within responseTimeout.
+func TestOneSlowPeerDoesNotSlowABackfill(t *testing.T) {
+	// Sources are selected at random, so the times are summed over several seeds.
+	const seedCount = 8
+	var promptTime, slowTime time.Duration
+	for seed := range uint64(seedCount) {
+		promptTime += measureBackfillTime(t, seed, time.Millisecond)
+		slowTime += measureBackfillTime(t, seed, responseTimeout*9/10)
+	}
+	if slowTime > 4*promptTime {
+		t.Errorf("a backfill takes on average %v with one slow peer of three, and %v without", slowTime/seedCount, promptTime/seedCount)
+	}
+}
+
+func TestBackfillReturnsToFastPeersAfterTheirTimeouts(t *testing.T) {
+	const slowPeerIndex, seedCount = 2, 4
+	var totalTime time.Duration
+	for seed := range uint64(seedCount) {
+		cluster := newTestCluster(t, seed, 4, 10)
+		cluster.network.MinDelay, cluster.network.MaxDelay = time.Millisecond, 2*time.Millisecond
+		peers := cluster.startNodes(3)
+		cluster.extendChain(1000, peers...)
+		for _, node := range peers {
+			node.saveSnapshot()
+		}
+		cluster.extendChain(5, peers...)
+		node := cluster.startNode(3, func(config *Config) { config.StateSyncLag = 20 })
+		cluster.waitUntil(5*time.Second, "state sync", node.isAtTip)
+		pauseEnd := cluster.GetTime() + 4*time.Second
+		cluster.network.Intercept = func(sent *simnet.Message) bool {
+			if _, isChunk := modelchain.Must(decodeMessage(sent.Payload)).(*chunkResponse); !isChunk {
+				return true
+			} else if sent.From.Label != slowPeerIndex {
+				return cluster.GetTime() >= pauseEnd
+			}
+			cluster.network.Deliver(*sent, 200*time.Millisecond)
+			return false
+		}
+		node.requireCompleteHistory()
+		totalTime += cluster.GetTime() - pauseEnd
+	}
+	if t.Logf("the mean time is %v", totalTime/seedCount); totalTime/seedCount > 25*time.Second {
+		t.Error("expected at most 25s")
+	}
+}
+
+func TestBackfillStoresNoHeightWhoseConfirmWouldBeFalseParticipationData(t *testing.T) {
+	cluster := newTestCluster(t, 1, 4, 10)
+	cluster.extendChain(3)
+	for _, isFalse := range []bool{false, true} {
+		parent := *cluster.history[1]
+		confirm := parent.Header.Context.GetConfirmStatement(&parent.NextContext)
+		participation := cluster.chain.SignStatement(confirm, cluster.chain.Genesis.Validators, cluster.keys[1:]...).Aggregate
+		if parent.Confirm = nil; isFalse {
+			participation.Signers.Add(0)
+		}
+		block := types.NewBlock(parent.NextContext, parent.Header.Payload.Time+1, 0, nil, nil, &participation)
+		child := store.Committed{Block: block, Commit: store.Commit{Header: block.Header, NextContext: types.Context{Height: 4, ParentTime: block.Header.Payload.Time}}}
+		for name, order := range map[string][2]*store.Committed{"child first": {&child, &parent}, "parent first": {&parent, &child}} {
+			node := cluster.startNode(0, nil)
+			cluster.requireNoError(node.store.ResetTip(store.Commit{Header: types.Header{Context: types.Context{Height: 9}}}))
+			cluster.requireNoError(node.backfill.storeHistory(order[0]))
+			if err := node.backfill.storeHistory(order[1]); errors.Is(err, store.ErrConflict) != isFalse || (err == nil) == isFalse {
+				t.Errorf("%s, false participation %t: got error %v", name, isFalse, err)
+			}
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -199,4 +200,26 @@ func readByteCount(reader *codec.Reader) int64 {
 		return 0
 	}
 	return int64(count)
+}
+
+// IsBackfillMessage reports whether a message only serves this node's download of blocks. A link that carries no
+// other message gives the peer nothing of the chain. The peer's status request makes it known as a source.
+func IsBackfillMessage(channel transport.Channel, payload []byte, isInbound bool) bool {
+	if channel != transport.Sync {
+		return false
+	}
+	decoded, err := decodeMessage(payload)
+	if err != nil {
+		return false
+	}
+	switch typed := decoded.(type) {
+	case *chunkRequest:
+		return !isInbound && typed.key.kind == blockObject
+	case *chunkResponse:
+		return isInbound
+	case *statusRequest:
+		return isInbound && !typed.isSubscription
+	default:
+		return false
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -99,4 +100,14 @@ func FuzzDecodeMessage(f *testing.F) {
 
 func (f sendFunc) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
 	return 0, f.IsConnected(peer)
+}
+
+func TestStalledNodeWithAFullDiskIsNotDiagnosedAsCutOff(t *testing.T) {
+	observation := Observation{Validators: proofchain.NewValidatorSet(0, 1, 1, 1, 1), IsStalled: true, DiskSizeBytes: 1 << 30}
+	for availableBytes, expected := range map[uint64]string{0: "disk is full", 1 << 29: "cut off"} {
+		observation.DiskAvailableBytes = availableBytes
+		if report := Diagnose(observation); report.Verdict != NodeProblem || !strings.Contains(report.Explanation, expected) {
+			t.Errorf("with %d free bytes the diagnosis is %q, expected %q", availableBytes, report.Explanation, expected)
+		}
+	}
 }

@@ -67,3 +67,81 @@ func TestActionsThatExpireWhileTheirBlockIsBuiltCostNoRound(t *testing.T) {
 		t.Errorf("the chain has reached height %d, expected %d as with distant deadlines", actual, expected)
 	}
 }
+
+// submitRows submits rows of firm to the first validator, and returns a function that waits for their commit.
+func (c *testCluster) submitRows(firm types.FirmID, rows ...types.Transfer) (waitForCommit func()) {
+	state := c.nodes[0].replica.State
+	context := &state.GetView().Context
+	body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: context.Height - 1, CheckedHash: context.ParentHash, Transfers: rows}
+	batch := c.fixture.SignBody(body, chaintest.GetSigners(firm)...)
+	if err := submitBatch(c.nodes[0].replica, batch); err != nil {
+		c.t.Fatal(err)
+	}
+	return func() {
+		c.waitUntil(time.Minute, "rows are not committed", func() bool {
+			_, isCommitted := state.FindBatch(batch.ID)
+			return isCommitted
+		})
+	}
+}
+
+// newWaitingRow returns a row of firm 1 that waits until firm 2 pays it the opening balance, or for lifetime.
+func (c *testCluster) newWaitingRow(lifetime time.Duration) types.Transfer {
+	row, deadline := chaintest.NewTransfer(5, 3, 2*chaintest.OpeningBalance, fmt.Sprint("row-", lifetime)), c.nodes[0].replica.State.GetView().Context.ParentTime
+	row.Options = chaintest.Must(types.NewRowOptions(types.OptionalFields{CanWait: true, Deadline: deadline + types.Time(lifetime.Milliseconds())}))
+	return row
+}
+
+func (c *testCluster) submitFunding() (waitForCommit func()) {
+	return c.submitRows(2, chaintest.NewTransfer(2, 5, chaintest.OpeningBalance, "funding"))
+}
+
+func TestDeadlinesOfWaitingRowsDoNotKeepTheChainFromResuming(t *testing.T) {
+	const stallDuration = time.Minute
+	cluster := newTestCluster(t, 4)
+	cluster.settleTransfer(0, time.Minute)
+	state := cluster.nodes[0].replica.State
+	var rows []types.Transfer
+	for lifetime := 100 * time.Millisecond; lifetime < 3*stallDuration; lifetime += 100 * time.Millisecond {
+		rows = append(rows, cluster.newWaitingRow(lifetime))
+	}
+	cluster.submitRows(1, rows...)()
+	cluster.cutPower(2, 3)
+	cluster.scheduler.RunFor(stallDuration)
+	waitForFunding, restartTime := cluster.submitFunding(), cluster.nodes[0].process.NewLoop().GetWallTime()
+	cluster.start(2)
+	cluster.start(3)
+	waitForFunding()
+	for range 3 {
+		cluster.settleTransfer(0, 5*time.Second)
+	}
+	account, _ := state.GetAccount(5)
+	instructions, _ := state.GetInstructions()
+	for index, row := range rows {
+		deadline := row.Options.GetFields().Deadline
+		if isOpen := instructions.IsOpen(1, row.Reference); isOpen && deadline <= restartTime {
+			t.Fatalf("row %d is open, and its deadline %d is before the restart at %d", index, deadline, restartTime)
+		}
+	}
+	if account.Balance != 0 {
+		t.Errorf("the funded account has the balance %d, expected 0", account.Balance)
+	}
+}
+
+// No proposer can omit what the closing step settles, so only the horizon or the others' clocks let the validator with the fast clock vote.
+func TestWaitingRowThatAFastClockRefusesStopsNoPayment(t *testing.T) {
+	cluster := newFastClockCluster(t, 0)
+	cluster.submitRows(1, cluster.newWaitingRow(time.Hour))()
+	cluster.nodes[2].process.ClockOffset = 1000 * time.Hour
+	for range 8 {
+		cluster.settleTransfer(0, 10*time.Second)
+	}
+	cluster.submitFunding()
+	for range 4 {
+		cluster.settleTransfer(0, 2*time.Minute)
+	}
+	cluster.waitUntil(2*time.Minute, "the row has not settled", func() bool {
+		account, _ := cluster.nodes[0].replica.State.GetAccount(5)
+		return account.Balance == 0
+	})
+}

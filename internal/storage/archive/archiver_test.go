@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
+	"path"
 	"testing"
 	"time"
 
@@ -188,5 +190,32 @@ func TestLateMountLosesNeitherSnapshotsNorHeights(t *testing.T) {
 		if manifest := chaintest.Must(ReadManifest(t.Context(), mounted, n.ChainID)); len(manifest.Snapshots) != 2 || manifest.LastHeight != 40 {
 			t.Errorf("the manifest is %+v, expected both snapshots and 40 heights", manifest)
 		}
+	}
+}
+
+// snapshotObservingBucket calls onSnapshot before it writes a snapshot.
+type snapshotObservingBucket struct {
+	Bucket
+	onSnapshot func()
+}
+
+func (b *snapshotObservingBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
+	if path.Dir(name) == path.Dir(getSnapshotName(1)) {
+		b.onSnapshot()
+	}
+	return b.Bucket.WriteObject(ctx, name, mode, writeContent)
+}
+
+func TestSnapshotsDoNotStarveSegments(t *testing.T) {
+	fileSystem := crashfs.New()
+	bucket := &snapshotObservingBucket{Bucket: DirectoryBucket{FileSystem: fileSystem, Path: "archive"}}
+	n := getTestChain().openNode(t, fileSystem, bucket, testSettings).appendHeights(22)
+	var archivedHeights []types.Height
+	bucket.onSnapshot = func() { // The next snapshot becomes due during the upload.
+		archivedHeights = append(archivedHeights, n.appendHeights(testTip).archiver.GetArchivedHeight())
+	}
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	if snapshots := n.archiver.manifest.Snapshots; len(archivedHeights) != 2 || archivedHeights[1] < snapshots[0].Height {
+		t.Fatalf("snapshots were written at the archived heights %v, expected the second at %d or above", archivedHeights, snapshots[0].Height)
 	}
 }

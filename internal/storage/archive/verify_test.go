@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -234,5 +235,59 @@ func TestVerifyFindsAChangedLetterCase(t *testing.T) {
 		n = n.cloneNode()
 		requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
 		n.requireArchived()
+	}
+}
+
+func TestVerifyFindsThatAnArchiveWasRolledBack(t *testing.T) {
+	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(11)
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	olderCopy := n.getSource()
+	olderCopy.Bucket = DirectoryBucket{FileSystem: n.fileSystem.Clone(), Path: "archive"}
+	requireNoError(t, n.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()))
+	latest := chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
+
+	_, err := Verify(t.Context(), olderCopy, VerifyOptions{ToHeight: latest.LastHeight})
+	requireInvalidHeight(t, err, 11)
+	older := chaintest.Must(Verify(t.Context(), olderCopy, VerifyOptions{}))
+	segmentDuration := time.Duration(testSettings.SegmentHeights*olderCopy.Genesis.Parameters.BlockIntervalMs) * time.Millisecond
+	if older.LastBlockTime != n.heights[older.LastHeight].Header.Payload.Time || older.MaxExpectedAge != time.Hour+2*segmentDuration {
+		t.Errorf("the older copy has the report %+v, expected the time of its last block and an age of an hour and two segments", older)
+	}
+}
+
+// verifyHeights archives the first heights of a new chain, which commitHeight commits, and verifies the archive.
+func verifyHeights(t *testing.T, commitHeight func(*historygen.Generator, types.Height) *historygen.Height) Report {
+	generated := &testChain{Generator: historygen.New(historygen.Options{}), heights: []*historygen.Height{nil}}
+	for height := range types.Height(11) {
+		generated.heights = append(generated.heights, commitHeight(generated.Generator, height+1))
+	}
+	n := generated.openNode(t, crashfs.New(), nil, testSettings).appendHeights(11)
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	report, err := Verify(t.Context(), n.getSource(), VerifyOptions{ToHeight: 10})
+	requireNoError(t, err)
+	return report
+}
+
+func TestVerifyAcceptsAnotherSaltKeyInABlockWithoutOutcomes(t *testing.T) {
+	verifyHeights(t, func(generator *historygen.Generator, _ types.Height) *historygen.Height {
+		committed := generator.CommitBatches()
+		committed.Results[1] ^= 1
+		return committed
+	})
+}
+
+func TestVerifyReportsCertifiedEvidenceWithAnInvalidSignature(t *testing.T) {
+	report := verifyHeights(t, func(generator *historygen.Generator, height types.Height) *historygen.Height {
+		if height != 3 && height != 5 {
+			return generator.CommitBatches()
+		}
+		entry := chaintest.NewEquivocation(generator.State.GetView(), 1)
+		if height == 5 {
+			entry.Second.Signature = entry.First.Signature
+		}
+		return generator.CommitEvidence(entry)
+	})
+	if !slices.Equal(report.InvalidEvidenceHeights, []types.Height{5}) {
+		t.Errorf("heights with invalid evidence are %v, expected 5", report.InvalidEvidenceHeights)
 	}
 }

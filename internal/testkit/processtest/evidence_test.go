@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
@@ -44,4 +45,15 @@ func TestSubmittedVotesBecomeEvidenceThatAnotherNodeExports(t *testing.T) {
 	expectText(t, run(0, 2, "submit", path).Stdout, cases[0].ID, "committed at")
 	requireNoError(t, cluster.Close())
 	expectText(t, devnettest.Run(t, 0, "verify", "--genesis", filepath.Join(cluster.Directory, devnet.GenesisFileName), path).Stdout, "v003", "signs once in a step")
+}
+
+func TestEmptyEvidenceListOfAHaltedNodeIsShownAsPartial(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v002", "v003")
+	url := c.Nodes[0].GetAPIURL()
+	output := c.runOnline(0, "evidence list --endpoint %s", url)
+	if expectText(t, output, "Note: the list of evidence may be incomplete", "partial list"); strings.Contains(output, "No evidence") {
+		t.Errorf("the output denies evidence: %s", output)
+	}
+	expectText(t, c.runOnline(1, "evidence list --json --endpoint %s", url), "may be incomplete")
 }

@@ -2,11 +2,13 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -173,4 +175,22 @@ func TestMessagesOfALostRoundDoNotGrowWithTheValidatorCount(t *testing.T) {
 	if t.Logf("%d and %d messages a validator", smallCount, largeCount); 4*largeCount > 5*smallCount {
 		t.Errorf("one of 60 validators sends %d messages, expected at most a quarter more than the %d of one of 24", largeCount, smallCount)
 	}
+}
+
+// findViolation returns the violation of seed, which must be nil or contain expectedText.
+func findViolation(t *testing.T, seed uint64, expectedText string) error {
+	t.Helper()
+	violation := Run(seed, nil).Violation
+	if violation != nil && !strings.Contains(violation.Error(), expectedText) {
+		t.Fatalf("seed %d breaks another promise: %v", seed, violation)
+	}
+	return violation
+}
+
+func TestValidatorThatGetsTheParentLateReportsNoHonestOmission(t *testing.T) {
+	knownissue.ExpectFailure(t, "late-parent-causes-false-omission", findViolation(t, 103908, "omits a bundle"))
+}
+
+func TestHonestProposerKeepsItsTurnsAfterALateParent(t *testing.T) {
+	knownissue.ExpectFailure(t, "late-parent-demotes-honest-proposer", findViolation(t, 703396, "a complaint against honest"))
 }

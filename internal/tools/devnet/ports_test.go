@@ -1,6 +1,11 @@
 package devnet
 
-import "testing"
+import (
+	"context"
+	"os/exec"
+	"sync"
+	"testing"
+)
 
 func TestReservedPortsStayFreeAndCannotBeReservedAgain(t *testing.T) {
 	const portCount = portsPerBlock + 1
@@ -18,5 +23,28 @@ func TestReservedPortsStayFreeAndCannotBeReservedAgain(t *testing.T) {
 	}
 	if _, err := ReservePorts(firstEphemeralPort); err == nil {
 		t.Errorf("%d ports were reserved, expected an error", firstEphemeralPort)
+	}
+}
+
+func TestPortCheckLeavesNoListenerInAStartingProcess(t *testing.T) {
+	basePort, err := ReservePorts(portsPerBlock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var starters sync.WaitGroup
+	defer starters.Wait()
+	defer cancel()
+	for range 4 {
+		starters.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.CommandContext(ctx, "true").Run()
+			}
+		})
+	}
+	for range 300 {
+		if err := checkPortsAreFree(basePort, portsPerBlock); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

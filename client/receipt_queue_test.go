@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+func TestRerunFinishesIfNodesServeOnlyOneBlockPerRequest(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	rows := newRows(0, "row-", 40)
+	f.appendPaidRows(rows)
+	// Each row has a block of its own. The error is that of an archive which has not answered in time.
+	f.setFaults(nodeFaults{checkReceiptRequest: func(request *zuvarov1.GetReceiptsRequest) error {
+		if len(request.GetPositions()) > 1 {
+			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
+		}
+		return nil
+	}})
+	f.requireStatus(client.StatusSettled, f.settleEach(f.openClient(f.newConfig(0), client.Options{Linger: time.Hour}), rows)...)
+}
+
+func TestPaymentInAnEpochsLastBlockIsProvenByItsSuccessor(t *testing.T) {
+	f := newFixture(t, longWindow)
+	var lastHeight types.Height
+	f.update(func() {
+		length := f.chain.Genesis.Parameters.EpochLength
+		lastHeight, f.isStalled = length.GetLastHeight(length.GetEpoch(f.chain.GetHeight()+2)), true
+		f.chain.AppendEmptyBlocks(lastHeight - 1)
+	})
+	c := f.newClient(0)
+	results := f.submitEach(c, newRows(0, "row-", 1))
+	f.waitUntil(func() (isPooled bool) {
+		f.update(func() { isPooled = len(f.pool) > 0 })
+		return isPooled
+	})
+	f.update(func() {
+		f.isStalled = false
+		f.commitBlock()
+		block, next := f.chain.Blocks[lastHeight-1], f.chain.AppendBlock()
+		block.Confirm, block.Successor, f.isStalled = types.Aggregate{}, &verify.Successor{Payload: next.Header.Payload, Commit: next.Commit}, true
+	})
+	f.flush(c)
+	f.requireStatus("settled", results...)
+	receipt, err := results[0].BuildReceiptFile()
+	if verdict := f.checkOffline(receipt); err != nil || verdict.Result != verify.Valid || verdict.Block.SuccessorHeight != lastHeight+1 {
+		t.Errorf("the receipt has the verdict %+v and the error %v", verdict, err)
+	}
+}
