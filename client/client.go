@@ -1,5 +1,3 @@
-// Package client is the Go SDK of Zuvaro. It batches and signs transfers, settles each reference
-// exactly once, fails over between nodes, and verifies every receipt against the genesis.
 package client
 
 import (

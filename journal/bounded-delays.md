@@ -9,4 +9,4 @@
 | A confirm was sent again only on request | If its three collectors failed, the certificate took 3 s | One retry. `TestConfirmThatItsCollectorsLoseIsRetriedLikeAVote` |
 | Participation data started no probe | A proposer that vanished two heights earlier cost 0.46 s | [Probes of suspects](failure-tail.md). `TestProposerThatVanishedTwoHeightsEarlierDelaysNoBlock` |
 | A proposer that was far behind got the time of one that lacks only the parent | Its round lasted 1.3 s | It ends at once. `TestProposerThatIsManyHeightsBehindGetsNoMoreTime` |
-| Batches sent to the proposer alone; a silent relay tried again after 30 s; a retry on a silent tree; a lagging root's drops | A p99 of 2.2 s; three attempts and 1.3 s; 4 of 10 batches dropped | In [the data path](../docs/network.md#faults) |
+| Batches sent to the proposer alone; a silent relay tried again after 30 s; a retry on a silent tree; a lagging root's drops | A p99 of 2.2 s; three attempts and 1.3 s; 4 of 10 batches dropped | In [the data path](../docs/architecture.md#relay-trees) |

@@ -20,7 +20,7 @@ The p99 is scaled to a run of 60 s. Work takes no time there, and a healthy run 
 | Hung proposers after a restart | Probed only after the fence | The fence's question is the probe |
 | A proposer's processors trail the quorum | A late or small block | It passes its turn |
 
-Failed collectors are in [vote-groups.md](vote-groups.md), and failed relays in [the network's faults](../docs/network.md#faults).
+Failed collectors are in [vote-groups.md](vote-groups.md), and failed relays in [the network's faults](../docs/architecture.md#relay-trees).
 
 ## Simulated
 

@@ -1,7 +1,7 @@
 # Fault runs on separate machines
 
 An independent check of the [guarantees](../docs/guarantees.md), by a model that wrote none of the code. The method is in
-[fault-testing.md](../docs/fault-testing.md).
+[testing.md](../docs/testing.md#recorded-fault-runs).
 
 ## The first run
 

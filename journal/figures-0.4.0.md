@@ -79,7 +79,7 @@ The capacity runs are single runs of 30 s, on builds shortly before `7e78082`. T
 
 The fixes raise the median p99 by 34%, the CPU by 43%, the memory by 15% and the disk use by 12%. The p99 varies: such series gave a rise of 24% for `1231d72`, and of 43% for `4a157cd`. The runs are too short to show the growth of the index.
 
-[Attestations](../docs/ledger.md#attestations) alone raise the median p99 by 18% and the CPU by 27%. They were measured neither between distant sites nor with one signature a transfer. These runs take 30 s on such a machine; every row was answered, and every run passed the model check.
+[Attestations](../docs/architecture.md#attestations) alone raise the median p99 by 18% and the CPU by 27%. They were measured neither between distant sites nor with one signature a transfer. These runs take 30 s on such a machine; every row was answered, and every run passed the model check.
 In the last two rows, `faults.csv` kills `v000` to `v004` at offset 0, so witnesses attest the batches of `firm00`.
 
 | Three runs each | Without (`6173fb2`) | With (`fbe7c62`) |
@@ -91,7 +91,7 @@ In the last two rows, `faults.csv` kills `v000` to `v004` at offset 0, so witnes
 
 ## Faulty firms
 
-[Scenarios](../docs/scenarios.md) with 200 validator processes on one machine with 32 cores, at 15,000 transfers a second for 120 s. Firms with 33.3% of the power
+[Scenarios](../docs/testing.md#scenarios) with 200 validator processes on one machine with 32 cores, at 15,000 transfers a second for 120 s. Firms with 33.3% of the power
 attack. One run each; the targets are a p99 of 2.0 s and a slowest transfer of 3.5 s.
 
 | Scenario | p99, s | Slowest, s |

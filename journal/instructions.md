@@ -3,7 +3,7 @@
 **Problem.** A row that preceded its funding failed for good: 13 to 16% of the value of a synthetic day on which every firm had its net debit. A cycle needs
 120 legs where a group had 16. Two firms that posted one trade and approved each other's paid twice. Pending groups lived in the directory, at most 512 a firm,
 and each change copied and hashed that list. An unreleased branch had tried deadlines, a queue and matching as separate mechanisms.
-[offsetting.md](offsetting.md) covers the choice of the offset set, and [docs/ledger.md](../docs/ledger.md#instructions) has the rules.
+[offsetting.md](offsetting.md) covers the choice of the offset set, and [architecture.md](../docs/architecture.md#instructions) has the rules.
 
 All timings are from two cores of a Xeon that others also used, at a load average of 12 to 57. Equal runs differ by up to 20%.
 
@@ -57,6 +57,21 @@ With 30% of 15,000 rows waiting five blocks, where a plain block finishes in 18 
 
 I expected hashing to dominate. It is cache misses: 22,400 candidates are read in each block for 10 ms, and a released row takes 3 µs for an estimated 12 cold lines. At 80 ns a miss
 without overlap those would be 1 µs, so release is within three times of that bound. Nothing in the closing step runs in parallel yet.
+
+`go test ./internal/core/chain -run '^$' -bench Queues -benchtime 10x` times a block of 15,000 rows among a million accounts of 40 firms, here on two cores of a Xeon with other load:
+
+| Beside the plain rows | Rows that end | Slices, ms | Finish: median; worst, ms |
+|---|---|---|---|
+| Nothing | 0 | 9 | 18; 21 |
+| 30% of the rows wait for five blocks | 4,480 | 24 | 44; 49 |
+| One firm has 100,000 unfunded rows | 0 | 8 | 17; 21 |
+| They expire together | 8,192 | 15 | 30; 42 |
+| They are funded together | 9,990 | 20 | 56; 64 |
+| All 40 firms have 100,000 unfunded rows | 0 | 9 | 43; 47 |
+| They expire together | 62,252 | 179 | 152; 164 |
+| They are funded together | 86,839 | 398 | 798; 1,102 |
+
+A waiting row takes about 700 bytes, so a firm's full queue takes 90 MB.
 
 The p99 of the other rows on a devnet, open loop at 15,000 rows a second for 40 s, with verified receipts, alternating:
 

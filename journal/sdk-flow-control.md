@@ -8,7 +8,7 @@ Firms with backlogs shared one queue. The detector was blind [behind a proxy](bu
 
 ## Design
 
-Each firm has a queue and two windows; [sdk-internals.md](../docs/sdk-internals.md#overload) has the rules. The commit window is the nodes', so the client needs no
+Each firm has a queue and two windows; [client/doc.go](../client/doc.go) has the rules. The commit window is the nodes', so the client needs no
 controller for the chain. It takes the highest recent claim: other nodes refuse the excess of a false high one, while a false low one would throttle the firm.
 
 The upload window follows the rate of answered bytes. Alternatives that were rejected on paper:

@@ -11,7 +11,14 @@ Zuvaro, on 260 such machines, shows what that network does to a pair that has be
 
 So a machine sets up about 500 paths a second. Each height made about seven new validators exchange messages with all others: the proposer,
 three collectors of votes, those of the confirms, and the next reporter of presence. With 1,000 machines each needs 2 s.
-[docs/large-sets.md](../docs/large-sets.md) has the rules that resulted. They all follow from one: **nothing makes everyone write to one new peer.**
+[architecture.md](../docs/architecture.md#large-sets) has the rules that resulted. They all follow from one: **nothing makes everyone write to one new peer.**
+
+This simulates such a set in about four minutes. `--tunnels` charges a machine for each message and each idle path, and `--extra-rows` lets 30 transfers a second cost the processor time of 30,000.
+
+```sh
+go run ./cmd/zuvaro-testkit simulate-load --validators 1000 --network local --cores 1 --pairing-time 2600us \
+  --rate 30 --batch-size 1 --extra-rows 999 --tunnels --warm-up 4s --cut-off 0.1
+```
 
 ## Options for the votes
 

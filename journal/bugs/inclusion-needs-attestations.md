@@ -1,6 +1,6 @@
 # The inclusion promise covers only attested batches
 
-**Problem.** In protocol 3, a block is invalid if a batch lacks [attestations](../../docs/ledger.md#attestations) that count at its height, which ends [a double payment](unchecked-client-double-payment.md).
+**Problem.** In protocol 3, a block is invalid if a batch lacks [attestations](../../docs/architecture.md#attestations) that count at its height, which ends [a double payment](unchecked-client-double-payment.md).
 Voters cannot also refuse a block for omitting such a batch: no block would be acceptable, and honest proposers would be demoted.
 
 **Decision.** For [the promise](../../docs/protocol.md#transfer-inclusion), a batch is admitted once it has attestations that count in the block. That is narrower than in 0.3.0.

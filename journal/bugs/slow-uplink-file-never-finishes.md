@@ -6,7 +6,7 @@
 - **Symptom.** At 1 Mbit/s, 22,781 of 30,000 rows were `unknown` after 180 s and 22.6 MB. They need about 3.5 MB. Nothing was paid twice.
 - **Cause.** A request that was still being sent counted as a silent node. Its copies shared the link, none arrived in time, and the next attempt was as large.
 - **Fix.** Every 100 ms, the client reads each socket's acknowledged and queued bytes from the kernel. That tells a full link from a node that is
-  unreachable or reads slowly. On a [full uplink](../../docs/sdk-internals.md#slow-links), an advancing upload is no silence, and requests shrink and wait for each other.
+  unreachable or reads slowly. On a [full uplink](../../client/doc.go), an advancing upload is no silence, and requests shrink and wait for each other.
 
 | Uplink, rows | Before | After: all settled |
 |---|---|---|

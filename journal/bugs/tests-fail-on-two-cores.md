@@ -11,7 +11,7 @@ together they got 0.4 cores, and each of the other nodes up to 0.17. Also, both 
 **Fix.** `devnettest.NewCommand`, the follower of the SDK's integration tests and the two recorded scenarios get their own sessions, as [the other scenarios](scenario-measured-its-own-delay.md) have.
 Limits, loads, seeds and parallelism are unchanged. The documented command and `.ci/run` pass `-timeout 30m`.
 
-**Tests.** `TestCommandHasItsOwnSession`, and [a complete run on two cores](../../docs/testing.md#two-cores).
+**Tests.** `TestCommandHasItsOwnSession`, and [a complete run on two cores](../../docs/testing.md).
 
 **What remains.** On a busier host, two complete runs passed, but `TestLyingAPISkewedClocksAndKeyRotationsCauseNoWrongAnswer` took 12 minutes in each, against 3 with only one other test beside it on a quieter one.
 Its load continues while it audits the disks, which took up to two minutes, so it still builds a backlog.

@@ -8,7 +8,7 @@
 only the entry node checked it. A faulty one can relay the batch, or propose it itself.
 
 **Fix.** The SDK ignores `IsNew`, which costs those callers one round trip. `pay.mjs` refuses another firm's validator in its list. For any other program, a block of protocol 3
-is valid only if each batch has [attestations](../../docs/ledger.md#attestations) of its checked height.
+is valid only if each batch has [attestations](../../docs/architecture.md#attestations) of its checked height.
 
 | Option, judged by reasoning | Result |
 |---|---|

@@ -1,6 +1,3 @@
-// Package consensus is Tendermint's locked rounds with vote collectors, timeout certificates, a
-// confirm step and a restart fence, as a deterministic state machine: events in, effects out.
-// Comments cite the rules of docs/protocol.md.
 package consensus
 
 import (

@@ -1,7 +1,3 @@
-// Package ledger executes batches against accounts, the reference window and the directory of firms,
-// assets and validators. It is deterministic and does no I/O of its own.
-//
-// Any number of readers and executions of a Ledger may run at once, but not during Apply.
 package ledger
 
 import (

@@ -1,9 +1,3 @@
-// Package blocksync brings a node up to date from its peers and serves peers that are behind:
-// catch-up by blocks, state sync by snapshot, backfill of history, the transfer of reference shards,
-// the read barrier and the subscription of followers.
-//
-// Peers are not trusted. A height that a peer claims only makes it a candidate source; the target
-// moves only on a verified commit certificate, and nothing is applied or stored before it is verified.
 package blocksync
 
 import (

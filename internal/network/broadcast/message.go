@@ -11,7 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A message is the version, the tree that it travels down or noTree, and records to the end. docs/network.md has their bytes.
+// A message is the version, the tree that it travels down or noTree, and records to the end. A record starts with its kind.
 const (
 	messageVersion              = 3
 	noTree         overlay.Tree = math.MaxUint8

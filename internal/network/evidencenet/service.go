@@ -1,9 +1,3 @@
-// Package evidencenet runs the evidence life cycle on a node: it compares the statements that the node
-// sees, keeps them on disk, verifies, stores and gossips evidence, and answers the questions that
-// consensus and the API ask about it. docs/evidence-handling.md states the rules and the limits.
-//
-// The Service is deterministic. Its work runs on its own loop, and at most one signature job runs in
-// the background, so no input can take more than two cores or delay a vote.
 package evidencenet
 
 import (

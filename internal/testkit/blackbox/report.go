@@ -13,22 +13,22 @@ type Promise string
 
 // The checks. A record that breaks CompleteRecord lacks what another check needs.
 const (
-	OneOrder           Promise = "one_order"
-	ExactlyOnce        Promise = "exactly_once"
-	AtomicGroups       Promise = "atomic_groups"
-	ModelAgreement     Promise = "model_agreement"
-	Conservation       Promise = "conservation"
-	CurrentReads       Promise = "current_reads"
-	CompleteListings   Promise = "complete_listings"
-	RefusalIsCertain   Promise = "refusal_is_certain"
-	TimeoutIsUnknown   Promise = "timeout_is_unknown"
-	ValidReceipts      Promise = "valid_receipts"
-	Durability         Promise = "durability"
-	NoFalseAccusation  Promise = "no_false_accusation"
-	OffenseCommitsOnce Promise = "offense_commits_once"
-	QuorumRequired     Promise = "quorum_required"
-	SettlementRules    Promise = "settlement_rules"
-	OwnLegsOnly        Promise = "own_legs_only"
+	OneOrder           Promise = "one_order"            // Positions are distinct, agree with real time, and are equal on all receipts and disks.
+	ExactlyOnce        Promise = "exactly_once"         // A reference has one outcome and one content, and no block has a row that no client sent.
+	AtomicGroups       Promise = "atomic_groups"        // No group is split, or settles in part.
+	ModelAgreement     Promise = "model_agreement"      // Statuses and balances equal the model's.
+	Conservation       Promise = "conservation"         // Each asset's total equals that of the genesis.
+	CurrentReads       Promise = "current_reads"        // A read covers every height that any client knew at its start.
+	CompleteListings   Promise = "complete_listings"    // No statement or feed omits, adds or alters an entry.
+	RefusalIsCertain   Promise = "refusal_is_certain"   // No submission of a refused row has executed.
+	TimeoutIsUnknown   Promise = "timeout_is_unknown"   // A timeout is unknown, and a status without a position is unknown or refused.
+	ValidReceipts      Promise = "valid_receipts"       // Each receipt proves its row, position and status.
+	Durability         Promise = "durability"           // At an audit, each acknowledged height is on a quorum's disks.
+	NoFalseAccusation  Promise = "no_false_accusation"  // Evidence names only declared offenses, and reports no fork.
+	OffenseCommitsOnce Promise = "offense_commits_once" // Each declared offense is in one block, within 20 heights.
+	QuorumRequired     Promise = "quorum_required"      // No row is first sent and acknowledged within one outage.
+	SettlementRules    Promise = "settlement_rules"     // The stored outcomes follow ledgermodel.Chain.
+	OwnLegsOnly        Promise = "own_legs_only"        // A firm reads only the outcomes with its reference or its account.
 	CompleteRecord     Promise = "complete_record"
 )
 
