@@ -2,7 +2,7 @@
 // the proposals that firms holding more than two thirds of the voting power enact together.
 //
 // Each value has one canonical binary encoding, which is what gets signed, and a JSON form for files.
-// docs/governance.md states the rules by which the ledger accepts or refuses each one.
+// docs/governance.md describes their use, and docs/statuses.md the causes of a refusal.
 package action
 
 import (

@@ -127,6 +127,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [A feed of 250,000 entries a second](feed-throughput.md)
 - [The feed's cursor follows an acknowledgment](acknowledged-feed.md)
 - [Payment files: a declared layout](declared-file-layout.md)
+- [The desk's commands](desk-commands.md)
 - [The gateway and external keys](gateway.md)
 - [Defaults that a warning covered](defaults.md)
 - [Fault injection, diagnosis and payment files](tooling.md)

@@ -46,7 +46,17 @@ A shortfall looked harmless without its amount. But anybody can post a debit of 
 ## Measurements
 
 `go test ./client/integration -run '^$' -bench InstructionCalls -benchtime 1x`. Four validators and the client shared 3 cores of a Xeon at a load of 27 to 85 on 32 cores; 1 s blocks; three runs.
-[docs/sdk.md](../docs/sdk.md#cost) has the table.
+With 10 rows, 100 trades or 4 positions, a read takes under 50 ms, and a submission one block.
+
+| Call | Size | Time | Client CPU |
+|---|---|---|---|
+| `Submit` of waiting rows | 100,000 | 2.1 to 2.2 s | 0.6 to 0.8 s |
+| The same again, while they wait / after their ends | 100,000 | 0.9 to 1.1 s / 3.6 to 8.8 s | 1.0 to 1.2 s / 1.7 to 2.3 s |
+| `WaitForEnds`, while none ends | 100,000 | | 0.3 to 0.4 s once, then 3 ms a block |
+| The same, from their funding to the last end | 100,000 | 8.1 to 8.5 s | 0.6 to 0.8 s |
+| `ListInstructions` | 100,000 | 2.6 to 2.7 s | 0.8 to 1.1 s |
+| `ExecuteActions` with sides of trades / the same again | 10,000 | 2.0 to 3.7 s / 1.0 to 1.1 s | 0.5 to 0.9 s / 0.4 to 0.5 s |
+| A cycle, until its end / `GetLegs` of half of it | 4,096 | 1.0 s / 0.02 s | 0.03 s / 0.01 s |
 
 The worst gap was not where expected. Ends cost 6 to 8 µs of client CPU each, and arrive at the pace of the ledger's release budget. But posting 10,000 trades took 5.1 and 12.7 s, with 4.3 to 4.7 s of client CPU,
 because the SDK gave each action a request of its own. Counting an action by its size made that 2.0 to 3.7 s, with 0.5 to 0.9 s. A trade still has its own signature and bundle, and counts as about 80 rows of a firm's window.

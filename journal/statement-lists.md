@@ -84,3 +84,27 @@ The client finds the follower among its own endpoints by their status. Letting v
 
 The replay also applies stored results, as a restart does, instead of executing, and reads 8 archived blocks ahead: that is the 4.4 s against 1.0 s above. From S3 a day's end takes 1.6 s after 40 blocks and 3.6 to 3.9 s after 199,
 with a million accounts. Loading the snapshot grows with the accounts; a restart with 10 million took 4.5 s, so those would be near 10 s. That was not measured. Any other height still replays up to a day.
+
+## Reads and indexing in the final design
+
+Measured on a shared Intel Xeon at a load average of 35 to 75 on 32 cores, three runs each. The chain has a million accounts, UUID references and blocks of
+15,000 transfers. A newly started follower reads every block from SeaweedFS on loopback, so a distant S3 service adds its round trips: an estimated 15 for a first page.
+
+| Read | Cores | 1.2 million transfers | 12 million |
+|---|---|---|---|
+| First page of a statement by time, in the SDK; an account with an entry in most blocks | 2 | 0.44 to 0.63 s | 0.53 to 0.58 s |
+| The rest of that statement | 2 | | 140 to 150 blocks a second |
+| Whole statement of the busiest account | 2 | 24,000 to 34,000 entries a second | 36,000 to 38,000 |
+| `account get --at TIME --proof FILE` | 2 | 2.1 to 2.5 s, from genesis | 1.6 to 1.7 s, 40 blocks after the day's last snapshot |
+| The same with the longest replay of a day's end, 199 blocks | 2 | | 3.6 to 3.9 s |
+| `feed` from the start; the largest firm, with 0.46 entries a transfer | 8 | 275,000 to 360,000 entries a second | 330,000 to 406,000 |
+| The same | 2 | 159,000 to 172,000 | 184,000, one run |
+| The same for a firm with 0.02 entries a transfer | 2 | | 19,000, one run: 870,000 transfers a second |
+| A new follower builds the largest firm's statements | 2 | | About 16 s, one run |
+
+| Indexing, `go test -bench History -benchtime 1000x ./internal/storage/statements` | 15 million transfers | 152 million, one run | At 15,000 a second |
+|---|---|---|---|
+| A quarter of the firms | 2.4 bytes and 0.14 to 0.16 µs a transfer | 2.4 bytes, 0.19 µs | 43 GB in 14 days; 1.1 TB a year |
+| All firms | 9.7 bytes and 0.37 to 0.42 µs | 9.5 bytes, 0.51 µs | 170 GB in 14 days; 4.5 TB a year |
+
+A validator prunes whole files, which can hold up to half as many heights again.

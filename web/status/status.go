@@ -1,5 +1,5 @@
 // Package status serves a node's read-only status page. Its files are embedded as they are, so building
-// it needs no Node.js. docs/auditing.md describes the page.
+// it needs no Node.js. docs/operations.md describes the page.
 package status
 
 import (

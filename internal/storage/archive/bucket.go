@@ -1,6 +1,3 @@
-// Package archive copies sealed history to a directory or an S3 bucket, serves it back, verifies it and
-// restores a node from it. An archive is not trusted: everything that is read from it is checked against
-// the genesis. docs/storage.md describes the objects.
 package archive
 
 import (

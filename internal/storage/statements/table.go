@@ -14,7 +14,14 @@ import (
 )
 
 // A table is an immutable B+ tree of postings, sorted by account and height. An inner page is an array of pointers,
-// and each pointer has the checksum of its page. docs/queries.md specifies the encoding.
+// and each pointer has the checksum of its page.
+//
+// A leaf is a run of postings. Each starts with a uvarint of the height's distance, shifted above the two flags. Then follow the
+// account's distance if newAccountFlag is set, the change as a zigzag varint, the length of the indexes if manyIndexesFlag is set,
+// and a uvarint for each index's distance. A new account's height counts from baseHeight, and a leaf's first posting from its pointer.
+//
+// A pointer has the first account (8 bytes) and height (8) of a page, that account's change in earlier pages (8), and the page's
+// offset (8), length (4) and CRC-32C (4), all big-endian.
 const (
 	// defaultPageBytes is the size from which a page ends. Three levels of inner pages then address 70 GB.
 	defaultPageBytes = 8 << 10

@@ -1,9 +1,3 @@
-// Package store keeps a node's blocks, certificates and voting state in one checksummed append-only
-// log, so that one sync makes all of them durable. Snapshots and epoch proofs are files beside it.
-//
-// The store checks structure and checksums, never signatures: callers append only what they verified.
-// It runs nothing concurrently and reads no clock. All methods are safe for concurrent use.
-// docs/storage.md describes the files.
 package store
 
 import (

@@ -779,8 +779,10 @@ type CheckReferencesRequest struct {
 	References []string               `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
 	// The node waits briefly until its index covers this height.
 	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	// Empty, or the terms of each reference's row; docs/references.md defines them. With terms, a reference
-	// also counts as used if a lookalike of it was used with the same terms.
+	// Empty, or the terms of each reference's row. With terms, a reference also counts as used if a lookalike of it
+	// was used with the same terms. Those of a transfer are XXH64(debit, credit, amount) | 2, with seed 0 and 8 big-endian
+	// bytes for each number, and those of an action are 1. For a post, also ask about each of its rows, and about its
+	// trade reference with the terms of an action.
 	Terms []uint64 `protobuf:"fixed64,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// Replaces terms for a client that does not compute them: one element for each reference.
 	Transfers     []*TransferTerms `protobuf:"bytes,5,rep,name=transfers,proto3" json:"transfers,omitempty"`
@@ -921,7 +923,8 @@ type CheckReferencesResponse struct {
 	CoveredRange   *HeightRange     `protobuf:"bytes,1,opt,name=covered_range,json=coveredRange,proto3" json:"covered_range,omitempty"`
 	UsedReferences []*UsedReference `protobuf:"bytes,2,rep,name=used_references,json=usedReferences,proto3" json:"used_references,omitempty"`
 	// The rule of the answer: 2 or more if it includes lookalikes. With 0, as for a request without terms
-	// and transfers, it includes only identical references, and does not justify a payment.
+	// and transfers, it includes only identical references, and does not justify a payment. With 2, the lookalikes
+	// that protocol 3 added can be missing, because the index is behind the covered range; 3 includes all.
 	ReferenceRule uint32 `protobuf:"varint,3,opt,name=reference_rule,json=referenceRule,proto3" json:"reference_rule,omitempty"`
 	// The protocol version of the node's next block.
 	Protocol uint32 `protobuf:"varint,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
