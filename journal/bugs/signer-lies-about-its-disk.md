@@ -1,6 +1,6 @@
 # A faulty signer can lie about its disk
 
-**Found by** a model that compared the brief with the protocol.
+**Found by** a model that compared the requirements with the protocol.
 
 **Symptom.** Of four equal validators, one is down and one signs confirms without syncing. A client gets its acknowledgement, and after a power loss only half of the power holds the block.
 

@@ -9,5 +9,5 @@
 //     reachabilityTracker, lagRecovery, clockPoll and peerFilter.
 //
 // The rounds below schedule.FirstUnfilteredRound are "filtered": they pass over absent and demoted proposers, have short
-// timers, and can produce complaints. Liveness rests on the later rounds, which draw from everyone and wait longer.
+// timers, and can produce complaints. Liveness rests on the later rounds, which draw those again and wait longer.
 package consensus
