@@ -23,9 +23,9 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 - [The wait of a firm whose machines fail](failover.md)
 - [The wait while machines fail](failure-tail.md)
-- [Probing the coming proposers](probing-ahead.md)
+- [Probing the coming proposers](probing-ahead.md). **Superseded** by [failure-tail](failure-tail.md)
 - [Delays that a faulty or failed validator caused](bounded-delays.md)
-- [Restart fence and the signer record](restart-fence.md)
+- [Restart fence and the signer record](restart-fence.md). Continued in [signer-mark](signer-mark.md)
 - [A signer that remembers](signer-mark.md)
 - [Confirming an old height without contradicting earlier votes](old-confirms.md)
 
@@ -79,8 +79,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 - [Exactly once, by the firm's own reference](exactly-once.md)
 - [Lookalike references](lookalike-references.md)
-- [The entry node checks references too](admission-check.md)
-- [Whose index a client believes](index-quorum.md)
+- [The entry node checks references too](admission-check.md). Continued in [entry-node-bundles](entry-node-bundles.md) and [submit-first](submit-first.md)
+- [Whose index a client believes](index-quorum.md). Continued in [index-assignment](index-assignment.md)
 - [Every firm indexes every firm](index-assignment.md)
 - [Reference logs and tables](reference-tables.md)
 - [The reference index](reference-index.md). **Superseded** by [reference-tables](reference-tables.md)
@@ -96,7 +96,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Statements, past balances and the feed](queries.md). **Partly superseded** by [statement-lists](statement-lists.md) and [feed-throughput](feed-throughput.md)
 - [An old receipt decodes 256 rows](old-receipts.md)
 - [Cost of a growing history](history-growth.md)
-- [Catch-up and state sync](state-sync.md)
+- [Catch-up and state sync](state-sync.md). Continued in [recovery-of-a-wiped-validator](recovery-of-a-wiped-validator.md)
 - [Splitting the syncer](syncer-components.md)
 - [Recovery of a wiped validator](recovery-of-a-wiped-validator.md)
 - [Restart time](restart-time.md)
@@ -118,7 +118,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 - [From the confirm certificate to the client](submission-path.md)
 - [Submitting first](submit-first.md)
-- [How long the SDK lingers, and when it hedges](sdk-batching.md)
+- [How long the SDK lingers, and when it hedges](sdk-batching.md). **Partly superseded** by [sdk-flow-control](sdk-flow-control.md): windows replace the resend budget
 - [Flow control in the SDK](sdk-flow-control.md)
 - [Which nodes a client uses when they are far apart](sdk-distance.md)
 - [An SDK that survives `go mod vendor`](portable-sdk.md)
