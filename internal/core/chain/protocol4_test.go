@@ -204,3 +204,22 @@ func TestSignerNeedsItsRoleBeforeTheBlockUnlessItsBatchRepeats(t *testing.T) {
 	requireNoError(t, c.state.CheckBundle(bundle))
 	requireNoError(t, c.state.CheckSigners(bundle))
 }
+
+func TestMirroredGroupsThatArePendingAtTheUpgradeSettleOnce(t *testing.T) {
+	for keptFirm := range types.FirmID(2) {
+		c, otherFirm := newConsortiumOfProtocol(t, types.Protocol3), 1-keptFirm
+		mirrored, distinct := newExchange(types.MaxExactInteger-1), newExchange(types.MaxExactInteger)
+		slices.Reverse(mirrored.Rows)
+		distinct.Rows[0].Amount++
+		mirroredID, distinctID := c.postGroup(otherFirm, mirrored), c.postGroup(otherFirm, distinct)
+		keptIDs := []action.GroupID{c.postGroup(keptFirm, newExchange(types.MaxExactInteger)), c.postGroup(keptFirm, newExchange(types.MaxExactInteger-2))}
+		c.UpgradeToProtocol4(c.state)
+		c.state = restoreSnapshot(t, c.Fixture, c.state)
+		first, _ := c.expectAction(types.StatusExpired, keptFirm, &action.ApproveGroup{Group: mirroredID}).Results.GetRangeAt(0)
+		requireEqual(t, "expired rows", first, len(mirrored.Rows))
+		c.expectAction(types.StatusSettled, otherFirm, &action.ApproveGroup{Group: keptIDs[0]})
+		for _, id := range []action.GroupID{keptIDs[1], distinctID} { // Only a pending group can be withdrawn.
+			c.expectAction(types.StatusWithdrawn, 0, &action.WithdrawGroup{Group: id})
+		}
+	}
+}

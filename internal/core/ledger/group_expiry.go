@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,13 +39,29 @@ func (g *PendingGroup) IsExpiryDue(parentTime types.Time) bool {
 	return g.state == GroupPending && (parentTime >= g.Deadline || g.isExpiredByUpgrade)
 }
 
-// expireUncheckedGroups ends the pending groups from before Protocol3, since a lookalike of one of their rows may have executed.
-// The following blocks record that as they do any expiry.
-func (d *Directory) expireUncheckedGroups() {
+// expireGroupsAtUpgrade ends the pending groups that could pay twice in Protocol4. The following blocks record that as they do any expiry.
+//
+// One from before Protocol3 ends, since a lookalike of one of its rows may have executed. Of the firms that have posted the same
+// rows, only the one with the latest deadline, and then the lowest id, keeps its groups; checkMirroredPosts says why.
+func (d *Directory) expireGroupsAtUpgrade() {
+	getRowsKey := func(group *PendingGroup) string {
+		return string((&action.PostGroup{Rows: sortRows(slices.Clone(group.Rows))}).AppendTo(nil))
+	}
+	latestByRows := map[string]*PendingGroup{}
+	for firmIndex := range d.Firms {
+		for _, group := range d.Firms[firmIndex].Groups {
+			if group.state != GroupPending || !group.areRowsChecked {
+				continue
+			}
+			if key := getRowsKey(group); latestByRows[key] == nil || group.Deadline > latestByRows[key].Deadline {
+				latestByRows[key] = group
+			}
+		}
+	}
 	for firmIndex := range d.Firms {
 		groups := slices.Clone(d.Firms[firmIndex].Groups)
 		for index, group := range groups {
-			if group.state == GroupPending && !group.areRowsChecked {
+			if group.state == GroupPending && (!group.areRowsChecked || latestByRows[getRowsKey(group)].ID.GetPoster() != group.ID.GetPoster()) {
 				expired := *group
 				expired.isExpiredByUpgrade = true
 				groups[index] = expired.seal()

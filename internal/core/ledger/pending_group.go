@@ -43,7 +43,7 @@ type PendingGroup struct {
 	state GroupState
 	// areRowsChecked says that the post was in Protocol3 or later, so that no lookalike of a row can have executed.
 	areRowsChecked bool
-	// isExpiredByUpgrade says that the group was pending without areRowsChecked at the upgrade to Protocol4, which acts as its deadline.
+	// isExpiredByUpgrade says that the upgrade to Protocol4 acts as the deadline; see expireGroupsAtUpgrade.
 	isExpiredByUpgrade bool
 	hash               types.Hash
 }

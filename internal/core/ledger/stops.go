@@ -19,7 +19,7 @@ func (d *Directory) WithProtocol(protocol types.ProtocolVersion) *Directory {
 		next.initializeOffenseCounts()
 	case types.Protocol4:
 		next.Parameters.MaxBlockWork = types.DefaultMaxBlockWork
-		next.expireUncheckedGroups()
+		next.expireGroupsAtUpgrade()
 	}
 	return next.seal()
 }
