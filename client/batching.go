@@ -163,7 +163,7 @@ func (b *outgoingBatch) getWeight() int {
 	return b.rowCount
 }
 
-// signBatch fails only for an external key, because the rows are validated.
+// signBatch fails only for an external key or for what needs a later protocol, because the rows are validated.
 func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) error {
 	signed, err := c.getSignedBatch(batch, checked)
 	if err != nil {
@@ -191,7 +191,9 @@ func (c *Client) getSignedBatch(batch *outgoingBatch, checked checkedBlock) (*ty
 			return joint.signed, nil
 		}
 		body := joint.body
-		checked.applyTo(&body)
+		if err := checked.applyTo(&body); err != nil {
+			return nil, err
+		}
 		return body.SignRandomized(c.chainID, joint.keys...)
 	}
 	f := batch.entries[0].rows[0].firm
@@ -202,6 +204,8 @@ func (c *Client) getSignedBatch(batch *outgoingBatch, checked checkedBlock) (*ty
 	for index, e := range batch.entries {
 		body.Transfers[index] = e.rows[0].transfer
 	}
-	checked.applyTo(&body)
+	if err := checked.applyTo(&body); err != nil {
+		return nil, err
+	}
 	return body.SignRandomized(c.chainID, f.PrivateKey)
 }

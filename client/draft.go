@@ -82,7 +82,9 @@ func (c *Client) createDraft(ctx context.Context, body *types.BatchBody) (*Draft
 	if err != nil {
 		return nil, err
 	}
-	checked.applyTo(draft.body)
+	if err := checked.applyTo(draft.body); err != nil {
+		return nil, err
+	}
 	return newDraft(c.chainID, draft.body.Encode())
 }
 
