@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -109,9 +110,32 @@ func (c *Client) readConsortium(ctx context.Context, firmName string) (*zuvarov1
 
 // ListGroups returns the posted groups that the client's firms are party to, at the response's height or a later one.
 // Each id is checked against the group's rows, deadline and reference, so approving an id approves exactly what is listed.
+// With a PageSize it returns that page. Without one it reads and joins all pages, so a group that ends meanwhile may be listed as pending.
 func (c *Client) ListGroups(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
+	if message.GetPageSize() != 0 {
+		return c.readGroupPage(ctx, message)
+	}
+	joined := &zuvarov1.ListGroupsResponse{Height: math.MaxUint64, NextCursor: message.GetCursor()}
+	for {
+		page, err := c.readGroupPage(ctx, &zuvarov1.ListGroupsRequest{
+			Id: message.GetId(), IncludeEnded: message.GetIncludeEnded(), Cursor: joined.NextCursor, PageSize: zuvarov1.MaxPageSize,
+		})
+		if err != nil {
+			return nil, err
+		}
+		joined.Height, joined.Groups = min(joined.Height, page.GetHeight()), append(joined.Groups, page.GetGroups()...)
+		if joined.NextCursor = page.GetNextCursor(); joined.NextCursor == 0 {
+			return joined, nil
+		}
+	}
+}
+
+func (c *Client) readGroupPage(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
 	return readAuthorizedState(ctx, c, "", 0, func(ctx context.Context, n *node) (*zuvarov1.ListGroupsResponse, error) {
 		response, err := callAuthorized(ctx, c, n, n.Governance.ListGroups, message)
+		if next := response.GetNextCursor(); next != 0 && (next <= message.GetCursor() || len(response.GetGroups()) == 0) {
+			return nil, fmt.Errorf("%w: next_cursor %d follows cursor %d and %d groups", verify.ErrInvalid, next, message.GetCursor(), len(response.GetGroups()))
+		}
 		for _, group := range response.GetGroups() {
 			if err := checkGroupID(group); err != nil {
 				return nil, fmt.Errorf("%w: group %.64q: %w", verify.ErrInvalid, group.GetId(), err)

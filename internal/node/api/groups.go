@@ -3,15 +3,18 @@ package api
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+// groupsPerTurn bounds the groups that ListGroups converts before it yields to other callers.
+const groupsPerTurn = 8
 
 // ListGroups implements zuvarov1connect.GovernanceServiceHandler.
 func (s *governanceService) ListGroups(ctx context.Context, request *connect.Request[zuvarov1.ListGroupsRequest],
@@ -24,11 +27,17 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 	if err := id.UnmarshalText([]byte(request.Msg.Id)); err != nil && request.Msg.Id != "" {
 		return nil, newError(codeInvalidRequest, "group id: %v", err)
 	}
+	groupLimit, byteLimit := math.MaxInt, math.MaxInt
+	if request.Msg.PageSize != 0 {
+		if groupLimit, err = parsePageSize(request.Msg.PageSize); err != nil {
+			return nil, err
+		}
+		byteLimit = maxPageBytes
+	}
 	if _, _, err := s.readDirectory(ctx); err != nil {
 		return nil, err
 	}
-	const pageLength = 8
-	query := ledger.InstructionQuery{Limit: pageLength, IncludesEnded: request.Msg.IncludeEnded, IsSelected: func(group *ledger.Instruction) bool {
+	query := ledger.InstructionQuery{Cursor: request.Msg.Cursor, IncludesEnded: request.Msg.IncludeEnded, IsSelected: func(group *ledger.Instruction) bool {
 		return group.Kind == ledger.PostedGroupInstruction && (request.Msg.Id == "" || group.GetID() == id) && caller.canReadInstruction(group)
 	}}
 	response, c, responseSize := new(zuvarov1.ListGroupsResponse), getCall(ctx), 0
@@ -36,17 +45,18 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 		if err := c.renewTurn(ctx); err != nil {
 			return nil, err
 		}
+		query.Limit = min(groupsPerTurn, groupLimit-len(response.Groups))
 		reports, cursor, height := s.State.ListInstructions(query)
 		for _, report := range reports {
 			message := convertGroup(s.State.GetFirms(), report)
-			// The response has no pages, so it is charged as it grows. chargeResponse replaces this charge.
-			responseSize += proto.Size(message)
+			// Without page_size the response has no bound, so it is charged as it grows. chargeResponse replaces this charge.
+			response.Groups = appendCounted(response.Groups, message, &responseSize)
 			if err := c.setResponseBytes(responseByteFactor * responseSize); err != nil {
 				return nil, err
 			}
-			response.Groups = append(response.Groups, message)
 		}
-		if query.Cursor, response.Height = cursor, uint64(height); cursor == 0 {
+		query.Cursor, response.NextCursor, response.Height = cursor, cursor, uint64(height)
+		if cursor == 0 || len(response.Groups) == groupLimit || responseSize >= byteLimit {
 			return connect.NewResponse(response), nil
 		}
 	}

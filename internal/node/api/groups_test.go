@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -55,5 +58,37 @@ func TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant(t *testing.T) {
 	}
 	if refusedCount, completeCount := countAllocations(callBytes), countAllocations(minMemoryBytes); refusedCount > completeCount/4 {
 		t.Errorf("a refused call allocates %v times, expected at most a quarter of the %v of a complete one", refusedCount, completeCount)
+	}
+}
+
+func TestPagesOfListGroupsEqualTheWholeList(t *testing.T) {
+	const groupCount = 2*groupsPerTurn + 3
+	node := startTestNode(t)
+	var batches []*types.Batch
+	for number := range groupCount {
+		batches = append(batches, node.signAction(0, fmt.Sprint("trade-", number), trade))
+	}
+	node.commitBatches(batches...)
+	governance := zuvarov1connect.NewGovernanceServiceClient(http.DefaultClient, node.url)
+	listGroups := func(request *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
+		return callMethod(governance.ListGroups, request, node.signFirmToken(0))
+	}
+	whole, err := listGroups(new(zuvarov1.ListGroupsRequest))
+	if err != nil || len(whole.Groups) != groupCount || whole.NextCursor != 0 {
+		t.Fatalf("without page_size the response is %v and the error %v, expected %d groups", whole, err, groupCount)
+	}
+	for _, pageSize := range []int{1, groupsPerTurn, groupsPerTurn + 1, groupCount, zuvarov1.MaxPageSize} {
+		request := &zuvarov1.ListGroupsRequest{PageSize: uint32(pageSize)}
+		for first := 0; first < groupCount; first += pageSize {
+			page, err := listGroups(request)
+			expected := &zuvarov1.ListGroupsResponse{Height: whole.Height, Groups: whole.Groups[first:min(first+pageSize, groupCount)], NextCursor: page.GetNextCursor()}
+			if err != nil || !proto.Equal(page, expected) || (page.NextCursor == 0) != (first+pageSize >= groupCount) {
+				t.Fatalf("with page_size %d, the page from group %d is %v and the error %v", pageSize, first, page, err)
+			}
+			request.Cursor = page.NextCursor
+		}
+	}
+	if _, err := listGroups(&zuvarov1.ListGroupsRequest{PageSize: zuvarov1.MaxPageSize + 1}); err == nil {
+		t.Error("a page_size above the limit was accepted")
 	}
 }

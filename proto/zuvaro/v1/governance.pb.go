@@ -774,8 +774,12 @@ func (x *Tally) GetEligiblePower() uint64 {
 type ListGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects one group, in hexadecimal; empty selects all.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	IncludeEnded  bool   `protobuf:"varint,2,opt,name=include_ended,json=includeEnded,proto3" json:"include_ended,omitempty"`
+	Id           string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IncludeEnded bool   `protobuf:"varint,2,opt,name=include_ended,json=includeEnded,proto3" json:"include_ended,omitempty"`
+	// The next_cursor of the previous page, from any node.
+	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The most groups in the page, which also ends at about 3 MiB. 0 selects all groups, in one response of any size.
+	PageSize      uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,10 +828,26 @@ func (x *ListGroupsRequest) GetIncludeEnded() bool {
 	return false
 }
 
+func (x *ListGroupsRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *ListGroupsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
 type ListGroupsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Groups        []*PostedGroup         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Groups []*PostedGroup         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// 0 in the last page, which can be empty.
+	NextCursor    uint64 `protobuf:"varint,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +894,13 @@ func (x *ListGroupsResponse) GetGroups() []*PostedGroup {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ListGroupsResponse) GetNextCursor() uint64 {
+	if x != nil {
+		return x.NextCursor
+	}
+	return 0
 }
 
 type PostedGroup struct {
@@ -1152,13 +1179,17 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vvoted_power\x18\x02 \x01(\x04R\n" +
 	"votedPower\x12%\n" +
-	"\x0eeligible_power\x18\x03 \x01(\x04R\religiblePower\"H\n" +
+	"\x0eeligible_power\x18\x03 \x01(\x04R\religiblePower\"}\n" +
 	"\x11ListGroupsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
-	"\rinclude_ended\x18\x02 \x01(\bR\fincludeEnded\"\\\n" +
+	"\rinclude_ended\x18\x02 \x01(\bR\fincludeEnded\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\rR\bpageSize\"}\n" +
 	"\x12ListGroupsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\x06groups\x18\x02 \x03(\v2\x16.zuvaro.v1.PostedGroupR\x06groups\"\xcf\x02\n" +
+	"\x06groups\x18\x02 \x03(\v2\x16.zuvaro.v1.PostedGroupR\x06groups\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\x04R\n" +
+	"nextCursor\"\xcf\x02\n" +
 	"\vPostedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06poster\x18\x02 \x01(\tR\x06poster\x12\x1c\n" +
