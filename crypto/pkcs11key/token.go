@@ -27,6 +27,7 @@ const (
 const maxInitializationCount, initializationDelay = 10, 50 * time.Millisecond
 
 var (
+	errTokenCount     = errors.New("tokens match the URI's token, serial, manufacturer and model, expected 1")
 	ed25519Identifier = asn1.ObjectIdentifier{1, 3, 101, 112}
 	// initializationMutex serializes C_Initialize, which is not safe for concurrent use.
 	initializationMutex sync.Mutex
@@ -49,10 +50,7 @@ type tokenKey struct {
 
 func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err error) {
 	k := &tokenKey{uri: uri, calls: newCallQueue()}
-	if err = k.loadModule(uri["module-path"]); err != nil {
-		return nil, err
-	}
-	if err = k.openSession(); err == nil && isNew {
+	if err = k.openFirstSession(); err == nil && isNew {
 		err = k.generateKeyPair()
 	}
 	if err == nil {
@@ -84,23 +82,26 @@ func (k *tokenKey) checkKeyPair() error {
 	return err
 }
 
-// loadModule initializes the library again while it lacks the token. SoftHSM reads its tokens only then, and skips one whose
-// file the login of another process is rewriting.
-func (k *tokenKey) loadModule(path string) error {
+// openFirstSession initializes the library again while it lacks the token or its PIN. SoftHSM reads both only then, and misses them
+// while the login of another process rewrites the token's file. Neither failure counts as a wrong PIN.
+func (k *tokenKey) openFirstSession() error {
 	initializationMutex.Lock()
 	defer initializationMutex.Unlock()
+	path := k.uri["module-path"]
 	if k.module = pkcs11.New(path); k.module == nil {
 		return fmt.Errorf("module-path %q cannot be loaded as a PKCS #11 library", path)
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		if err := k.module.Initialize(); errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
-			return nil // Other keys may have sessions.
+			return k.openSession() // Other keys may have sessions.
 		} else if err != nil {
 			return fmt.Errorf("initialize %s: %w", path, err)
 		}
-		if _, err := k.findSlot(); err == nil || attemptCount == maxInitializationCount {
-			return nil // openSession reports a missing token.
+		err := k.openSession()
+		if isTransient := errors.Is(err, errTokenCount) || errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_PIN_NOT_INITIALIZED)); !isTransient || attemptCount == maxInitializationCount {
+			return err
 		}
+		k.closeSession()
 		if err := k.module.Finalize(); err != nil {
 			return fmt.Errorf("finalize %s: %w", path, err)
 		}
@@ -122,7 +123,7 @@ func (k *tokenKey) findSlot() (uint, error) {
 		}
 	}
 	if len(matches) != 1 {
-		return 0, fmt.Errorf("%d tokens match the URI's token, serial, manufacturer and model, expected 1", len(matches))
+		return 0, fmt.Errorf("%d %w", len(matches), errTokenCount)
 	}
 	return matches[0], nil
 }

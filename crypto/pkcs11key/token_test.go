@@ -4,10 +4,16 @@ package pkcs11key
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/miekg/pkcs11"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
 
 // .ci/hsm.sh creates the token, whose PIN is 123456, and sets the variable.
@@ -33,12 +39,9 @@ func TestKeySignsAfterItsSessionEnds(t *testing.T) {
 	if _, err := GenerateKey(uri); err == nil || !strings.Contains(err.Error(), "already has") {
 		t.Errorf("generating the key again returned %v", err)
 	}
-	token := new(tokenKey)
-	if err := token.loadModule(modulePath); err != nil {
-		t.Fatal(err)
-	}
-	module := token.module
-	slot, _ := token.findSlot()
+	module := pkcs11.New(modulePath)
+	defer module.Finalize() //nolint:errcheck // A failure shows in the next test.
+	slot, _ := (&tokenKey{module: module}).findSlot()
 	for _, step := range []struct{ pin, expectedError string }{{"123456", ""}, {"111111", "CKR_PIN_INCORRECT"}, {"111111", "refused it before"}, {"123456", ""}} {
 		if err := module.CloseAllSessions(slot); err != nil {
 			t.Fatal(err)
@@ -49,4 +52,36 @@ func TestKeySignsAfterItsSessionEnds(t *testing.T) {
 			t.Errorf("PIN %s: the error is %v, expected %q", step.pin, err, step.expectedError)
 		}
 	}
+}
+
+func TestKeyOpensIfTheLibraryWasInitializedWithoutTheTokensPIN(t *testing.T) {
+	modulePath, directory := os.Getenv("ZUVARO_TEST_PKCS11_MODULE"), t.TempDir()
+	if modulePath == "" {
+		t.Skip("needs the library of .ci/hsm.sh")
+	}
+	requireNoErrors := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	configPath, pinPath, module := filepath.Join(directory, "softhsm2.conf"), filepath.Join(directory, "pin"), pkcs11.New(modulePath)
+	t.Setenv("SOFTHSM2_CONF", configPath)
+	requireNoErrors(os.WriteFile(configPath, []byte("directories.tokendir = "+directory+"\n"), 0o600), module.Initialize(), module.InitToken(0, "654321", "test"))
+	tokenPath := chaintest.Must(filepath.Glob(filepath.Join(directory, "*", "token.object")))[0]
+	withoutPIN := chaintest.Must(os.ReadFile(tokenPath))
+	session := chaintest.Must(module.OpenSession(0, pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION))
+	requireNoErrors(module.Login(session, pkcs11.CKU_SO, "654321"), module.InitPIN(session, "123456"), module.Finalize())
+	withPIN := chaintest.Must(os.ReadFile(tokenPath))
+
+	// The key opens pin-source after C_Initialize. As a FIFO, that holds it until the token's file is whole again.
+	requireNoErrors(os.WriteFile(tokenPath, withoutPIN, 0o600), syscall.Mkfifo(pinPath, 0o600))
+	restored := make(chan error, 1)
+	go func() {
+		fifo := chaintest.Must(os.OpenFile(pinPath, os.O_WRONLY, 0))
+		_, err := fifo.WriteString("123456")
+		restored <- errors.Join(err, os.WriteFile(tokenPath, withPIN, 0o600), os.Remove(pinPath), os.WriteFile(pinPath, []byte("123456"), 0o600), fifo.Close())
+	}()
+	_, err := GenerateKey("pkcs11:object=key?module-path=" + modulePath + "&pin-source=" + pinPath)
+	requireNoErrors(err, <-restored, module.Finalize())
 }
