@@ -202,7 +202,7 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 	pending := map[uint32]*types.Batch{}
 	for index, data := range request.Msg.GetBatches() {
 		batch, err := types.DecodeBatch(data)
-		if err != nil || types.VerifyBatches(n.chain.ID, []*types.Batch{batch}) != nil {
+		if err != nil || types.VerifySignatures(n.chain.ID, []*types.Batch{batch}) != nil {
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
 		isRefused := faults.refusesBatch(batch)

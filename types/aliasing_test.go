@@ -20,7 +20,7 @@ func requireNoAliasing[T any](t *testing.T, data []byte, decode func([]byte) (T,
 func TestDecodedValuesDoNotAliasTheBuffer(t *testing.T) {
 	row := types.Transfer{Debit: 1, Credit: 2, Amount: 3, Asset: chaintest.USD, Reference: "INV-1"}
 	batch := chaintest.NewFixture(chaintest.Options{}).SignTransfers(0, 0, row)
-	slice := types.NewSlice([]*types.Batch{batch})
+	slice := chaintest.NewLegacySlice([]*types.Batch{batch})
 	outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled, Transfer: row}
 	requireNoAliasing(t, batch.Bytes, types.DecodeBatch)
 	requireNoAliasing(t, batch.Encode(), types.DecodeBatchBody)

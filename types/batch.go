@@ -333,8 +333,3 @@ func VerifySignatures[T Signed](chainID Hash, items []T) (invalidIndexes []int) 
 	}
 	return slices.Compact(invalidIndexes)
 }
-
-// VerifyBatches is VerifySignatures for batches.
-func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
-	return VerifySignatures(chainID, batches)
-}

@@ -31,7 +31,7 @@ func newBenchmarkBatches(batchCount int) (batches []*types.Batch) {
 }
 
 func BenchmarkDecodeSlice(b *testing.B) {
-	slice := types.NewSlice(newBenchmarkBatches(450))
+	slice := chaintest.NewLegacySlice(newBenchmarkBatches(450))
 	b.ReportAllocs()
 	for b.Loop() {
 		chaintest.Must(types.ReadSlice(codec.NewReader(slice.Bytes), slice.Hash))
@@ -45,7 +45,7 @@ func BenchmarkVerifyBatches(b *testing.B) {
 			batches := newBenchmarkBatches(batchCount)
 			b.ReportAllocs()
 			for b.Loop() {
-				if invalidIndexes := types.VerifyBatches(types.Hash{}, batches); invalidIndexes != nil {
+				if invalidIndexes := types.VerifySignatures(types.Hash{}, batches); invalidIndexes != nil {
 					b.Fatalf("batches %v are refused", invalidIndexes)
 				}
 			}

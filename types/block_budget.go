@@ -1,7 +1,5 @@
 package types
 
-import "encoding/binary"
-
 const (
 	// blockBytesPerRow derives the row limit from Parameters.MaxBlockBytes. It is about the size of a typical row, so
 	// the limit binds only for unusually short ones, which cost as much to execute and to remember.
@@ -11,8 +9,6 @@ const (
 	actionBytesPerRow = 16
 	// attestationRows bounds the attestations of a default block by about its limit of signatures.
 	attestationRows = 5
-	// AttestationWeight is the most that one attestation adds to the weight of a batch.
-	AttestationWeight = attestationRows * blockBytesPerRow
 	// maxBatchRows is the highest cost of one batch, which must always fit an empty block.
 	maxBatchRows = actionBaseRows + MaxActionBytes/actionBytesPerRow
 )
@@ -75,10 +71,4 @@ func (b *BatchBody) getRowEquivalent() int {
 
 func (b *Batch) getRowCost() int {
 	return min(b.getRowEquivalent()+attestationRows*len(b.Attestations), maxBatchRows)
-}
-
-// GetWeight returns the part of Parameters.MaxBlockBytes that the batch uses, by its size in a slice or by its rows,
-// whichever is more. It is at most MaxSliceBytes.
-func (b *Batch) GetWeight() int {
-	return max(binary.MaxVarintLen32+len(b.Bytes), blockBytesPerRow*b.getRowCost())
 }

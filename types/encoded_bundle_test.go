@@ -111,7 +111,7 @@ func TestPreimageOfASliceHashHasAnotherHash(t *testing.T) {
 
 func TestSliceOfOneProtocolRefusesBundlesOfAnother(t *testing.T) {
 	slice := newSampleSlice()
-	legacy := types.NewSlice(slice.Batches)
+	legacy := chaintest.NewLegacySlice(slice.Batches)
 	if decoded := chaintest.Must(types.DecodeSlice(legacy.Bytes)); decoded.Hash != sha256.Sum256(legacy.Bytes) {
 		t.Fatalf("a legacy slice has the hash %s, expected the SHA-256 of its bytes", decoded.Hash)
 	}

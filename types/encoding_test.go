@@ -82,13 +82,13 @@ func FuzzGenesis(f *testing.F) {
 func TestEveryAlteredByteOfABatchIsRefused(t *testing.T) {
 	fixture, block := newSampleBlock()
 	for _, batch := range block.Slices[0].Batches {
-		if types.VerifyBatches(fixture.ChainID, []*types.Batch{batch}) != nil || types.VerifyBatches(types.Hash{}, []*types.Batch{batch}) == nil {
+		if types.VerifySignatures(fixture.ChainID, []*types.Batch{batch}) != nil || types.VerifySignatures(types.Hash{}, []*types.Batch{batch}) == nil {
 			t.Fatal("batch is not valid on exactly its own chain")
 		}
 		for offset := range batch.Bytes {
 			data := bytes.Clone(batch.Bytes)
 			data[offset] ^= 1
-			if altered, err := types.DecodeBatch(data); err == nil && types.VerifyBatches(fixture.ChainID, []*types.Batch{altered}) == nil {
+			if altered, err := types.DecodeBatch(data); err == nil && types.VerifySignatures(fixture.ChainID, []*types.Batch{altered}) == nil {
 				t.Fatalf("batch of kind %d is accepted with byte %d altered", batch.Kind, offset)
 			}
 		}
@@ -118,7 +118,7 @@ func TestLargestBatchFitsASlice(t *testing.T) {
 			Asset: chaintest.Must(types.NewAsset("ABCDEFGHIJKL", 18)), Reference: strings.Repeat("x", types.MaxReferenceLength),
 		}
 	}
-	if _, err := types.DecodeSlice(types.NewSlice([]*types.Batch{fixture.SignTransfers(0, 0, rows...)}).Bytes); err != nil {
+	if _, err := types.DecodeSlice(chaintest.NewLegacySlice([]*types.Batch{fixture.SignTransfers(0, 0, rows...)}).Bytes); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -24,15 +24,6 @@ type Slice struct {
 	Hash Hash
 }
 
-// NewSlice encodes batches as legacy bundles.
-func NewSlice(batches []*Batch) *Slice {
-	bundles := make([]*Bundle, len(batches))
-	for index, batch := range batches {
-		bundles[index] = batch.AsLegacyBundle()
-	}
-	return NewBundleSlice(bundles)
-}
-
 // NewBundleSlice encodes bundles, of which all or none are legacy ones. The caller keeps the size within MaxSliceBytes.
 func NewBundleSlice(bundles []*Bundle) *Slice {
 	slice, encoded := &Slice{Bundles: bundles, Batches: ListBatches(bundles)}, ListEncodedBundles(bundles)

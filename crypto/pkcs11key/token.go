@@ -82,8 +82,8 @@ func (k *tokenKey) checkKeyPair() error {
 	return err
 }
 
-// openFirstSession initializes the library again while it lacks the token or its PIN. SoftHSM reads both only then, and misses them
-// while the login of another process rewrites the token's file. Neither failure counts as a wrong PIN.
+// openFirstSession initializes the library again while it lacks the token, its PIN or its flags. SoftHSM reads its tokens only then, and
+// misses those while the login of another process rewrites the token's file. None of these failures counts as a wrong PIN.
 func (k *tokenKey) openFirstSession() error {
 	initializationMutex.Lock()
 	defer initializationMutex.Unlock()
@@ -98,7 +98,9 @@ func (k *tokenKey) openFirstSession() error {
 			return fmt.Errorf("initialize %s: %w", path, err)
 		}
 		err := k.openSession()
-		if isTransient := errors.Is(err, errTokenCount) || errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_PIN_NOT_INITIALIZED)); !isTransient || attemptCount == maxInitializationCount {
+		code, _ := errors.AsType[pkcs11.Error](err)
+		isTransient := errors.Is(err, errTokenCount) || code == pkcs11.CKR_USER_PIN_NOT_INITIALIZED || code == pkcs11.CKR_GENERAL_ERROR
+		if !isTransient || attemptCount == maxInitializationCount {
 			return err
 		}
 		k.closeSession()

@@ -7,6 +7,9 @@ import (
 	"runtime/debug"
 )
 
+// version is the newest release in CHANGELOG.md.
+const version = "0.5.0"
+
 // linkedCommit is set with -ldflags=-X by a build that has no Git checkout, such as that of a container image.
 var linkedCommit string
 
@@ -29,7 +32,7 @@ func newBuild(info *debug.BuildInfo) Build {
 		}
 	}
 	const unknown = "unknown"
-	return Build{cmp.Or(info.Main.Version, unknown), cmp.Or(commit+suffix, linkedCommit, unknown), cmp.Or(info.GoVersion, unknown)}
+	return Build{version, cmp.Or(commit+suffix, linkedCommit, unknown), cmp.Or(info.GoVersion, unknown)}
 }
 
 func (b Build) String() string {

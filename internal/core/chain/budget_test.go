@@ -15,7 +15,7 @@ func newFailingSlice(fixture *chaintest.Fixture, firm types.FirmID, number int) 
 	for row := range transfers {
 		transfers[row] = chaintest.NewTransfer(0, 99, 1, strconv.FormatInt(int64(number*len(transfers)+row), 36))
 	}
-	return types.NewSlice([]*types.Batch{fixture.SignTransfers(firm, 0, transfers...)})
+	return chaintest.NewLegacySlice([]*types.Batch{fixture.SignTransfers(firm, 0, transfers...)})
 }
 
 func TestRowsOfAProtocol3BlockAreBoundedInTotalAndForEachFirm(t *testing.T) {

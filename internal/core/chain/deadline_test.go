@@ -10,7 +10,7 @@ import (
 )
 
 func (c *consortium) executeAt(blockTime types.Time, batches ...*types.Batch) (*chain.Result, error) {
-	return c.state.ExecuteBlock(types.NewBlock(c.state.GetView().Context, blockTime, 0, []*types.Slice{types.NewSlice(batches)}, nil, nil))
+	return c.state.ExecuteBlock(types.NewBlock(c.state.GetView().Context, blockTime, 0, []*types.Slice{chaintest.NewLegacySlice(batches)}, nil, nil))
 }
 
 func TestGroupSettlesInNoBlockAfterItsDeadline(t *testing.T) {

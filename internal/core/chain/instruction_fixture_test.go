@@ -260,7 +260,7 @@ func (c *settlementChain) newUnsignedBatch(firm types.FirmID, rows []types.Trans
 func (c *settlementChain) newUnsignedBlock(batches []*types.Batch) *types.Block {
 	var blockSlices []*types.Slice
 	for chunk := range slices.Chunk(batches, 8) {
-		blockSlices = append(blockSlices, types.NewSlice(chunk))
+		blockSlices = append(blockSlices, chaintest.NewLegacySlice(chunk))
 	}
 	return types.NewBlock(c.state.GetView().Context, c.getTime()+1000, 0, blockSlices, nil, nil)
 }

@@ -180,7 +180,7 @@ func checkBlockAgainstModel(t *testing.T, random *rand.Rand, state *chain.State,
 	}
 	var blockSlices []*types.Slice
 	for part := range slices.Chunk(batches, 1+random.IntN(60)) {
-		blockSlices = append(blockSlices, types.NewSlice(part))
+		blockSlices = append(blockSlices, chaintest.NewLegacySlice(part))
 	}
 	context := state.GetView().Context
 	result := chaintest.CommitBlock(state, types.NewBlock(context, context.ParentTime+1, 0, blockSlices, nil, nil))

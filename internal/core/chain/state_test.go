@@ -66,7 +66,7 @@ func TestCheckBatchNamesTheCause(t *testing.T) {
 	requireNoError(t, state.CheckBatch(waiting))
 	advanceTo(state, 5)
 	requireError(t, state.CheckBatch(waiting), chain.ErrBatchExpired)
-	requireError(t, state.BeginBlock().AddSlice(types.NewSlice([]*types.Batch{waiting})), chain.ErrInvalidBlock)
+	requireError(t, state.BeginBlock().AddSlice(chaintest.NewLegacySlice([]*types.Batch{waiting})), chain.ErrInvalidBlock)
 }
 
 func TestInvalidBlocksAreRefused(t *testing.T) {
@@ -78,8 +78,8 @@ func TestInvalidBlocksAreRefused(t *testing.T) {
 	confirm := first.View.Context.GetConfirmStatement(&context)
 	minority, forged := chaintest.SignStatement(view, confirm, 0, 1).Aggregate, chaintest.SignStatement(view, confirm, 0, 1, 2).Aggregate
 	forged.Signers.Add(3)
-	early := []*types.Slice{types.NewSlice([]*types.Batch{fixture.SignTransfers(0, 2, chaintest.NewTransfer(0, 1, 1, "a"))})}
-	valid := types.NewSlice([]*types.Batch{fixture.SignTransfers(0, 1, chaintest.NewTransfer(0, 1, 1, "a"))})
+	early := []*types.Slice{chaintest.NewLegacySlice([]*types.Batch{fixture.SignTransfers(0, 2, chaintest.NewTransfer(0, 1, 1, "a"))})}
+	valid := chaintest.NewLegacySlice([]*types.Batch{fixture.SignTransfers(0, 1, chaintest.NewTransfer(0, 1, 1, "a"))})
 	offense := chaintest.NewEquivocation(view, 1)
 	for name, block := range map[string]*types.Block{
 		"another context":        types.NewBlock(otherContext, time, 0, nil, nil, nil),
@@ -108,7 +108,7 @@ func TestBlockLimitsCountAllSlices(t *testing.T) {
 			parameters := types.NewDefaultParameters()
 			limit(&parameters)
 			fixture := chaintest.NewFixture(chaintest.Options{Parameters: parameters})
-			slice := types.NewSlice(slices.Repeat([]*types.Batch{fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a"))}, 5000))
+			slice := chaintest.NewLegacySlice(slices.Repeat([]*types.Batch{fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a"))}, 5000))
 			execution := fixture.NewState().BeginBlock()
 			requireNoError(t, execution.AddSlice(slice))
 			requireError(t, execution.AddSlice(slice), chain.ErrInvalidBlock)

@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -80,7 +81,7 @@ func checkPaddingSourceIsAvoided(t *testing.T, actionCount int) {
 		}
 	}
 	sources := cluster.startNodes(3)
-	cluster.commitBlock([]*types.Slice{types.NewSlice(batches)}, sources...)
+	cluster.commitBlock([]*types.Slice{chaintest.NewLegacySlice(batches)}, sources...)
 	paddingSource, paddedCount := -1, 0
 	cluster.rewriteMessages(func(from, _ int, original message) message {
 		if chunk, isChunk := original.(*chunkResponse); isChunk {
@@ -120,7 +121,7 @@ func TestCatchUpKeepsASourceOfLargeAuthenticResults(t *testing.T) {
 	for row := range transfers {
 		transfers[row] = types.Transfer{Debit: 0, Credit: 1000, Amount: 1, Reference: fmt.Sprint("unknown-account-", row)}
 	}
-	cluster.commitBlock([]*types.Slice{types.NewSlice([]*types.Batch{cluster.chain.SignTransfers(0, transfers...)})}, cluster.startNodes(3)...)
+	cluster.commitBlock([]*types.Slice{chaintest.NewLegacySlice([]*types.Batch{cluster.chain.SignTransfers(0, transfers...)})}, cluster.startNodes(3)...)
 	if size := len(cluster.history[0].Results); size <= maxUncheckedResultsBytes {
 		t.Fatalf("the results have %d bytes, expected more than maxUncheckedResultsBytes", size)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
@@ -73,7 +74,7 @@ func (c *testCluster) extendChain(count int, nodes ...*testNode) {
 			for row := range transfers {
 				transfers[row] = types.Transfer{Debit: 0, Credit: 1, Amount: 1, Reference: fmt.Sprintf("%30d-%30d", view.GetHeight(), first+row)}
 			}
-			slices = append(slices, types.NewSlice([]*types.Batch{c.chain.SignTransfers(view.GetHeight()-1, transfers...)}))
+			slices = append(slices, chaintest.NewLegacySlice([]*types.Batch{c.chain.SignTransfers(view.GetHeight()-1, transfers...)}))
 		}
 		c.commitBlock(slices, nodes...)
 	}

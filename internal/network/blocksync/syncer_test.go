@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -56,7 +57,7 @@ func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
 			// Execution checks no signature, so the test saves the time of signing.
 			batches[index] = modelchain.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))
 		}
-		slice := types.NewSlice(batches)
+		slice := chaintest.NewLegacySlice(batches)
 		if byteCount += len(slice.Bytes); byteCount > int(genesis.Parameters.MaxBlockBytes) {
 			break
 		}

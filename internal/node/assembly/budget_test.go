@@ -52,9 +52,9 @@ func TestBatchesThatTheBuilderDropsHideNoLaterOne(t *testing.T) {
 	row := action.GroupRow{Debit: 0, Credit: 1, Amount: 1, Asset: transfer.Asset}
 	expiring := &action.PostGroup{Rows: slices.Repeat([]action.GroupRow{row}, types.MaxGroupTransfers), Deadline: h.view.Context.ParentTime + 1}
 	var pooled []broadcast.Bundle
-	for weight := 0; weight < 2*types.MaxSliceBytes; {
-		post := h.fixture.SignAction(chaintest.GetSigners(0)[0], 0, strconv.Itoa(weight), expiring)
-		pooled, weight = append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, post).Bytes)), weight+post.GetWeight()
+	for number := range 2 * types.MaxSliceBytes / 4096 { // A post weighs over 4,096 bytes, so these exceed two slices.
+		post := h.fixture.SignAction(chaintest.GetSigners(0)[0], 0, strconv.Itoa(number), expiring)
+		pooled = append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, post).Bytes))
 	}
 	last := h.fixture.SignTransfers(0, 0, transfer)
 	h.mempool.HandlePooledBundles(transport.PeerID{1}, append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, last).Bytes)))

@@ -65,8 +65,8 @@ type Config struct {
 	SnapshotInterval types.Height
 	// IgnoresReplayBytes saves restart snapshots however small the blocks are, so that simulated chains have them.
 	IgnoresReplayBytes bool
-	// IgnoresAttestations is for simulated nodes, which have no index from which to attest references.
-	IgnoresAttestations bool
+	// ignoresAttestations makes a faulty node, which proposes unattested bundles. Only this package's tests can set it.
+	ignoresAttestations bool
 	// Store and Sync give the options of those components; Open sets their dependencies.
 	Store store.Options
 	Sync  blocksync.Config

@@ -26,7 +26,7 @@ func (r *Replica) buildDataPath() {
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
 		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self, Machine: r.config.Machine,
-		Ledger: mempoolLedger{r.State, r.config.IgnoresAttestations}, View: r.view, VerifyBundles: r.Signatures.VerifyBundles, OnOmission: r.ReportOmission,
+		Ledger: mempoolLedger{r.State, r.config.ignoresAttestations}, View: r.view, VerifyBundles: r.Signatures.VerifyBundles, OnOmission: r.ReportOmission,
 	})
 }
 

@@ -77,7 +77,6 @@ func (c *testCluster) start(index int) {
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.AccountsFile)), nil },
 		FS:               node.disk, DataDirectory: "data", Network: endpoint, NewLoop: node.process.NewLoop,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5, CompletedUpgrades: node.completedUpgrades,
-		IgnoresAttestations: node.ignoresAttestations,
 		Hooks: replica.Hooks{
 			OnCommit:  c.checkAgreement,
 			OnConfirm: func(height types.Height, _ types.Aggregate) { node.confirmed = max(node.confirmed, height) },
@@ -87,7 +86,7 @@ func (c *testCluster) start(index int) {
 				}
 			},
 		},
-	})
+	}.WithIgnoredAttestations(node.ignoresAttestations))
 	if err != nil {
 		c.t.Fatal(err)
 	}

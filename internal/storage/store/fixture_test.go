@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -65,7 +66,7 @@ func newCommitted(height types.Height, variant int) *Committed {
 		if err != nil {
 			panic(err)
 		}
-		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{batch}))
+		blockSlices = append(blockSlices, chaintest.NewLegacySlice([]*types.Batch{batch}))
 	}
 	block := types.NewBlock(types.Context{Height: height}, types.Time(height), uint16(variant), blockSlices, nil, nil)
 	return &Committed{Block: block, Confirm: newAggregate(byte(height)), Commit: Commit{

@@ -62,11 +62,20 @@ func NewBundle(view *schedule.View, batches ...*types.Batch) *types.Bundle {
 // NewSlice returns a slice for the protocol of view, in which each of batches is one bundle.
 func NewSlice(view *schedule.View, batches ...*types.Batch) *types.Slice {
 	if view.Protocol < types.Protocol4 {
-		return types.NewSlice(batches)
+		return NewLegacySlice(batches)
 	}
 	bundles := make([]*types.Bundle, len(batches))
 	for index, batch := range batches {
 		bundles[index] = NewBundle(view, Must(batch.WithAttestations()))
+	}
+	return types.NewBundleSlice(bundles)
+}
+
+// NewLegacySlice returns a slice of a protocol before types.Protocol4.
+func NewLegacySlice(batches []*types.Batch) *types.Slice {
+	bundles := make([]*types.Bundle, len(batches))
+	for index, batch := range batches {
+		bundles[index] = batch.AsLegacyBundle()
 	}
 	return types.NewBundleSlice(bundles)
 }

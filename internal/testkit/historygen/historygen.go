@@ -141,7 +141,7 @@ func (g *Generator) CommitBatches(batches ...*types.Batch) *Height {
 	const batchesPerSlice = 32
 	var blockSlices []*types.Slice
 	for start := 0; start < len(batches); start += batchesPerSlice {
-		blockSlices = append(blockSlices, types.NewSlice(batches[start:min(len(batches), start+batchesPerSlice)]))
+		blockSlices = append(blockSlices, chaintest.NewLegacySlice(batches[start:min(len(batches), start+batchesPerSlice)]))
 	}
 	return g.commitBlock(blockSlices, nil)
 }

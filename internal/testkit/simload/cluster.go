@@ -175,14 +175,6 @@ func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location 
 	c.Nodes = append(c.Nodes, started)
 }
 
-// StopNode ends a validator's process. Its peers notice at once.
-func (c *Cluster) StopNode(stopped *Node) {
-	stopped.Process.Stop()
-	for _, peer := range c.Nodes {
-		peer.HandleLinkChange(stopped.Endpoint.ID, false)
-	}
-}
-
 func (c *Cluster) interceptMessage(message *simnet.Message) bool {
 	if c.Nodes[message.From.Label].dropsMessage(message) {
 		return false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -29,7 +30,7 @@ func (c *cluster) storeStoppedChain(stopHeight types.Height) {
 	state, keys := c.chain.NewState(), keySet(1<<len(c.config.powers)-1).getKeys()
 	enactment := c.newEnactment(action.Changes{&action.ScheduleStop{Height: stopHeight, Upgrade: "protocol-4"}}, nil, 0)
 	var blocks []servedBlock
-	for body := []*types.Slice{types.NewSlice([]*types.Batch{c.attestInProtocol3(enactment)})}; state.GetView().GetHeight() < stopHeight; body = nil {
+	for body := []*types.Slice{chaintest.NewLegacySlice([]*types.Batch{c.attestInProtocol3(enactment)})}; state.GetView().GetHeight() < stopHeight; body = nil {
 		view := state.GetView()
 		block := types.NewBlock(view.Context, view.Context.ParentTime+1, uint16(view.GetProposer(0)), body, nil, nil)
 		result := modelchain.Must(state.ExecuteBlock(block))
