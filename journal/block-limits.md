@@ -14,6 +14,7 @@ also keep a faulty proposer from stalling a validator with 0.7 cores.
 | The same, in a second at 118% of the mean | 1,120,000 | 54 MB | 23,000 |
 
 These are computed. The defaults are now **1,200,000 work and 64 MiB**; 65,536 signatures stay. An upgraded chain gets the work, and keeps its bytes until it votes.
+The defaults admit about 940,000 transfers at 39 rows a signature, or 65,000 with a signature each.
 
 ## What a faulty block may cost
 

@@ -71,7 +71,7 @@ without overlap those would be 1 µs, so release is within three times of that b
 | They expire together | 62,252 | 179 | 152; 164 |
 | They are funded together | 86,839 | 398 | 798; 1,102 |
 
-A waiting row takes about 700 bytes, so a firm's full queue takes 90 MB.
+A firm's full queue takes about 90 MB.
 
 The p99 of the other rows on a devnet, open loop at 15,000 rows a second for 40 s, with verified receipts, alternating:
 

@@ -130,6 +130,8 @@ index and the history hold for an unknown time.
 
 ## Resident memory
 
+A reference in the window takes 30 to 38 bytes: 62 MB at 15,000 transfers a block, and about 1.2 GB at 300,000.
+
 **Problem.** A validator with a million accounts reached 440 MB in 30 minutes at 15,000/s. The live ledger is 132 MB.
 
 Four local validators that index every firm reproduced it: peaks of 407 to 423 MB after 12 minutes. The live Go heap stayed at

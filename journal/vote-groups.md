@@ -133,6 +133,8 @@ The rest is probably the last slice's execution, and the 96 messages that a coll
 
 ## Other traffic
 
+A link takes about 75 kB of memory, and 1,000 validators are fully linked in 15 to 30 s.
+
 | Message | Growth before | Now |
 |---|---|---|
 | Handshakes at a start | A million at once | 33 dials a second. A redial is slow only for an idle peer, or a healed partition would leave a validator without its aggregators for 30 s |

@@ -26,6 +26,7 @@
 //
 // Stored blocks replay under the rules of their own height. The upgrade to protocol 4 keeps the reference window, and the
 // groups that are pending from protocol 3. It expires older groups, because a lookalike of one of their rows may have executed.
+// Of several firms' pending groups with the same rows it keeps only one firm's, so that one trade cannot settle twice.
 // It also removes each consensus key with an unexpired offense, which protocol 2 could admit again.
 //
 // # Stored formats
