@@ -97,6 +97,21 @@ Without filters a miss takes exactly three reads, and a hit four. Pebble's call 
 The cold runs at 15,000 miss the target of 5%. A cold read costs 25 µs of CPU on this virtual disk, and the median rose by 100 to 500 ms, probably because a second's lookups then miss their block.
 Those three cores did the lookups of a whole consortium. A node that checks far more than 3,500 rows a second needs spare cores, or a page cache of 4.6 bytes a reference.
 
+## Damage and errors
+
+Every read is checked, so damage is never a miss. `zuvaro_index_damage_total` counts it. While a firm's index is incomplete, other nodes check and attest its references.
+
+| Event | What the node does |
+|---|---|
+| Crash or power loss | Adds the last 10 s of blocks again |
+| A page of a log is damaged or lost | Fetches it from a peer or the archive, or builds it from its blocks |
+| A table is damaged, lost or from another node | Builds it again from the log |
+| A file of a log is from another chain or branch | Fetches that whole log again |
+| `manifest` is damaged or lost, or stays unreadable for 30 s | Fetches all logs again |
+| A write fails, or the directory cannot be opened | Retries until it succeeds, with an alarm in `zuvaro status`. A merge waits while the disk lacks room for it |
+| The files are from blocks that the block log has lost | Uses them only once they match the state, and otherwise discards them |
+| No peer has the end of a log, as after every node was restored from an archive | Builds the log from all blocks, because an archive has only sealed shards |
+
 ## Conversion
 
 The heights below protocol 4 form a second log, because the state has no digest for them, and their length is unknown until they are built. I did not convert from Pebble's keys: they lack the order of

@@ -32,6 +32,15 @@ a search by time would otherwise make about 28 dependent reads of the archive fo
 The checksum of a page is in its parent's pointer, so a misplaced page fails too. There is no scrub: a read or a merge finds damage, and the blocks rebuild the file.
 The price is that one bad page in a file of the top tier rereads months of a follower's archive. Its other accounts are served meanwhile.
 
+| Event | What the node does |
+|---|---|
+| The directory is missing, as after an upgrade from 0.4.0 | Builds it from the log and the archive, newest heights first. A read that needs a later part gets `NODE_BEHIND` |
+| A crash | Indexes at most 512 heights again |
+| A page is damaged, or a file is lost | Logs the damage when a read or a merge finds it, and rebuilds that file. Reads that need it get `NODE_BEHIND` |
+| The files are of other blocks than the log has | Never reads them, and rebuilds them |
+| A firm is added to the indexed ones | Rebuilds the files that lack it, while the other firms stay available |
+| Less than four times a merge's size is free | Defers the merge. The largest one writes about 30 GB |
+
 ## CPU
 
 `BenchmarkHistory`, nanoseconds a transfer at 15 million, merges included. Each line is one run, except the last.
