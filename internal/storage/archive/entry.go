@@ -22,6 +22,8 @@ type entry struct {
 	successor *verify.CommitProof
 	// encodedBlock is decoded only when the body is needed.
 	encodedBlock []byte
+	// frame, unless it is nil, is the compressed frame that holds only this entry. writeSegment copies it.
+	frame []byte
 	// isCertified says that verifyCertificates has succeeded, which a receipt would otherwise repeat three times.
 	isCertified atomic.Bool
 }

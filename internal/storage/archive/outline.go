@@ -23,7 +23,7 @@ func (s *segmentReader) readOutline(lightClient *verify.LightClient) (*outline, 
 	if s.outlineFrame.length == 0 {
 		return nil, nil
 	}
-	return decodeFrame(s, s.outlineFrame, func(reader *codec.Reader) *outline {
+	return decodeFrame(s, s.outlineFrame, func(reader *codec.Reader, _ []byte) *outline {
 		read := &outline{heights: s.heights, headers: make([]types.Header, s.heights.Last-s.heights.First+1)}
 		for index := range read.headers {
 			read.headers[index] = types.ReadHeader(reader)

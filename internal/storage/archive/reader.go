@@ -26,6 +26,8 @@ type Reader struct {
 	onUnreadable func(types.Height) (isDamaged bool)
 	// getLastHeight, unless it is nil, returns the height above which no request is made.
 	getLastHeight func() types.Height
+	// keepsFrames is that of each segmentReader.
+	keepsFrames bool
 	// outline is the last one that ReadHeader has authenticated.
 	outline atomic.Pointer[outline]
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
@@ -211,7 +213,7 @@ func (r *Reader) readFrame(height types.Height) (*cachedFrame, error) {
 		}
 		if object.Size() != table.objectSize {
 			object.Close()
-		} else if frame, err := readCachedFrame(&segmentReader{object, table}, height); !errors.Is(err, ErrInvalid) {
+		} else if frame, err := r.readCachedFrame(&segmentReader{Reader: object, segmentTable: table}, height); !errors.Is(err, ErrInvalid) {
 			return frame, err
 		} // Otherwise the object may have been replaced.
 	}
@@ -220,12 +222,13 @@ func (r *Reader) readFrame(height types.Height) (*cachedFrame, error) {
 		return nil, err
 	}
 	r.table.Store(segment.segmentTable)
-	return readCachedFrame(segment, height)
+	return r.readCachedFrame(segment, height)
 }
 
 // readCachedFrame closes segment.
-func readCachedFrame(segment *segmentReader, height types.Height) (*cachedFrame, error) {
+func (r *Reader) readCachedFrame(segment *segmentReader, height types.Height) (*cachedFrame, error) {
 	defer segment.Close()
+	segment.keepsFrames = r.keepsFrames
 	frame := segment.frames[segment.findFrame(height)]
 	entries, err := segment.readFrame(frame)
 	return &cachedFrame{segment: segment.heights, heights: frame.heights, entries: entries}, err

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +17,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// minRebuildDepth heights are read ahead even with few cores, so that the requests overlap.
-const minRebuildDepth = 8
+// minRebuildDepth heights are read ahead even with few cores, so that their checks overlap the upload of a part.
+const minRebuildDepth = 32
 
 // RebuildReport describes a Rebuild. After an error it covers the segments before it.
 type RebuildReport struct {
@@ -117,15 +118,7 @@ func (r *rebuilder) copyObject(ctx context.Context, name string, check func(Buck
 			if err = check(source.Bucket); err != nil {
 				continue
 			}
-			return r.target.Bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
-				object, err := openObject(ctx, source.Bucket, name)
-				if err != nil {
-					return err
-				}
-				defer object.Close()
-				_, err = io.CopyBuffer(struct{ io.Writer }{writer}, object.SectionReader, make([]byte, min(object.Size()+1, streamBufferBytes)))
-				return err
-			})
+			return r.target.Bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error { return readObjectInto(ctx, source.Bucket, name, writer) })
 		}
 		return fmt.Errorf("no source has it: %w", err)
 	})
@@ -141,8 +134,12 @@ func (r *rebuilder) rebuildSegment(ctx context.Context, heights store.Range) err
 	}
 	name, isWritten := getSegmentName(heights), false
 	var last *entry
+	var writtenHash types.Hash
 	err := ensureObject(name, func() error {
 		return r.target.checkObject(ctx, name, func() (err error) {
+			if isWritten && hasObjectHash(ctx, r.target.Bucket, name, writtenHash) { // Its entries were authenticated as they were written.
+				return nil
+			}
 			last, err = r.checkSegment(ctx, heights)
 			return err
 		})
@@ -151,10 +148,15 @@ func (r *rebuilder) rebuildSegment(ctx context.Context, heights store.Range) err
 		readNext, stop := iter.Pull2(r.readEntries(ctx, append(slices.Clip(r.sources), r.target), heights))
 		defer stop()
 		return r.target.Bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
-			return writeSegment(writer, heights, func(types.Height) (*entry, error) {
-				archived, err, _ := readNext()
-				return archived, err
+			hasher := sha256.New()
+			err := writeSegment(io.MultiWriter(writer, hasher), heights, func(types.Height) (_ *entry, err error) {
+				last, err, _ = readNext()
+				return last, err
 			})
+			if err == nil {
+				writtenHash = types.Hash(hasher.Sum(nil))
+			}
+			return err
 		})
 	})
 	if err != nil {
@@ -166,6 +168,22 @@ func (r *rebuilder) rebuildSegment(ctx context.Context, heights store.Range) err
 		r.report.IntactSegmentCount++
 	}
 	return nil
+}
+
+// hasObjectHash reports whether the object with name is readable and has expectedHash as its SHA-256.
+func hasObjectHash(ctx context.Context, bucket Bucket, name string, expectedHash types.Hash) bool {
+	hasher := sha256.New()
+	return readObjectInto(ctx, bucket, name, hasher) == nil && types.Hash(hasher.Sum(nil)) == expectedHash
+}
+
+func readObjectInto(ctx context.Context, bucket Bucket, name string, writer io.Writer) error {
+	object, err := openObject(ctx, bucket, name)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	_, err = io.CopyBuffer(struct{ io.Writer }{writer}, object.SectionReader, make([]byte, min(object.Size()+1, streamBufferBytes)))
+	return err
 }
 
 // checkSegment returns the last entry of a segment of the target that is authentic and continues the earlier ones.
@@ -188,7 +206,8 @@ func (r *rebuilder) checkSegment(ctx context.Context, heights store.Range) (last
 func (r *rebuilder) readEntries(ctx context.Context, archives []*openArchive, heights store.Range) iter.Seq2[*entry, error] {
 	var readers []*Reader
 	for _, opened := range archives {
-		readers = append(readers, opened.newReader(ctx))
+		reader := opened.newReader(ctx)
+		reader.keepsFrames, readers = true, append(readers, reader)
 	}
 	var preferredIndex atomic.Int64
 	readEntry := func(_ context.Context, offset int) (found *entry, err error) {

@@ -2,13 +2,20 @@ package archive
 
 import (
 	"errors"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (n *testNode) rebuildFrom(sources ...*testNode) (RebuildReport, error) {
@@ -95,5 +102,58 @@ func TestRebuildJoinsNoTwoBranches(t *testing.T) {
 	}
 	if _, err := openSegment(t.Context(), n.bucket, secondSegment); !errors.Is(err, errMissingObject) {
 		t.Fatalf("opening the segment returned %v, expected none", err)
+	}
+}
+
+func TestRebuildFailsIfTheStorageChangesASegment(t *testing.T) {
+	source, bucket := createArchivedNode(t, nil), newFaultyBucket()
+	bucket.corruptsWrites = true
+	if report, err := source.openNode(t, crashfs.New(), bucket, testSettings).rebuildFrom(source); !errors.Is(err, errChecksum) || report.LastHeight != 0 {
+		t.Fatalf("the report is %+v and the error %v, expected no height and %v", report, err, errChecksum)
+	}
+}
+
+// The source's frames are compressed at another level, so a frame of the target equals one of them only if it is a copy.
+func TestRebuildCopiesOnlyAuthenticFramesOfOneHeightWithoutPadding(t *testing.T) {
+	generator := historygen.New(historygen.Options{})
+	var generated []*historygen.Height
+	for _, batchCount := range []int{8, 8, 8, 1, 8, 8, 1} {
+		generated = append(generated, generator.CommitBatches(generator.GenerateBatches(batchCount, 500)...))
+	}
+	const paddedHeight, forgedHeight, smallHeight = 2, 3, 4
+	source, intact, heights := archiveHeights(t, generator, generated...), archiveHeights(t, generator, generated...), store.Range{First: 1, Last: 6}
+	encoder := chaintest.Must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest)))
+	paddingEncoder := chaintest.Must(zstd.NewWriter(nil, zstd.WithEncoderPadding(1<<20)))
+	sourceHeights := map[types.Hash]types.Height{}
+	requireNoError(t, source.bucket.WriteObject(t.Context(), getSegmentName(heights), ReplaceObject, func(writer io.Writer) error {
+		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
+			archived := chaintest.Must(readStoredEntry(source.store, height))
+			if height == forgedHeight {
+				archived.encodedBlock[len(archived.encodedBlock)/2] ^= 1
+			}
+			if archived.frame = encoder.EncodeAll(archived.appendTo(nil), nil); height == paddedHeight {
+				archived.frame = paddingEncoder.EncodeAll(archived.appendTo(nil), nil)
+			}
+			sourceHeights[crypto.HashBytes(archived.frame)] = height
+			return archived, nil
+		})
+	}))
+	n := source.openNode(t, crashfs.New(), nil, testSettings)
+	if report, err := n.rebuildFrom(source); !errors.Is(err, ErrInvalid) || report.LastHeight != 0 {
+		t.Fatalf("with only the forged source the report is %+v and the error %v", report, err)
+	}
+	for _, frame := range chaintest.Must(openSegment(t.Context(), intact.bucket, heights)).frames[:paddedHeight] {
+		requireNoError(t, intact.fileSystem.CorruptByte(getSegmentPath(heights), frame.offset+10))
+	}
+	chaintest.Must(n.rebuildFrom(source, intact))
+	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
+	var copiedHeights []types.Height
+	for _, frame := range chaintest.Must(openSegment(t.Context(), n.bucket, heights)).frames {
+		if height, isCopy := sourceHeights[frame.hash]; isCopy {
+			copiedHeights = append(copiedHeights, height)
+		}
+	}
+	if !slices.Contains(copiedHeights, 1) || slices.Contains(copiedHeights, paddedHeight) || slices.Contains(copiedHeights, smallHeight) {
+		t.Errorf("the frames of the heights %v were copied, expected 1, and neither %d nor %d", copiedHeights, paddedHeight, smallHeight)
 	}
 }

@@ -80,9 +80,12 @@ type frameInfo struct {
 // writeSegment writes the entries that readHeight returns for heights.
 func writeSegment(writer io.Writer, heights store.Range, readHeight func(types.Height) (*entry, error)) error {
 	table := binary.BigEndian.AppendUint64([]byte{segmentVersion}, uint64(heights.First))
-	var content, frame, outlineContent []byte
-	writeFrame := func(content []byte, heightCount types.Height) error {
-		frame = getFrameEncoder().EncodeAll(content, frame[:0])
+	var content, frameBuffer, outlineContent []byte
+	compressFrame := func(content []byte) []byte {
+		frameBuffer = getFrameEncoder().EncodeAll(content, frameBuffer[:0])
+		return frameBuffer
+	}
+	writeFrame := func(frame []byte, heightCount types.Height) error {
 		hash := crypto.HashBytes(frame)
 		table = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(table, uint32(heightCount)), uint32(len(frame))), hash[:]...)
 		_, err := writer.Write(frame)
@@ -96,15 +99,19 @@ func writeSegment(writer io.Writer, heights store.Range, readHeight func(types.H
 		if outlineContent = archived.Header.AppendTo(outlineContent); height == heights.Last {
 			outlineContent = archived.Certificate.AppendTo(outlineContent)
 		}
-		if content = archived.appendTo(content); len(content) < minFrameBytes && height < heights.Last {
-			continue
+		frame := archived.frame
+		if frame == nil || len(content) > 0 {
+			if content = archived.appendTo(content); len(content) < minFrameBytes && height < heights.Last {
+				continue
+			}
+			frame = compressFrame(content)
 		}
-		if err := writeFrame(content, height-frameStart+1); err != nil {
+		if err := writeFrame(frame, height-frameStart+1); err != nil {
 			return err
 		}
 		content, frameStart = content[:0], height+1
 	}
-	if err := writeFrame(outlineContent, 0); err != nil {
+	if err := writeFrame(compressFrame(outlineContent), 0); err != nil {
 		return err
 	}
 	_, err := writer.Write(appendTrailer(table))
@@ -120,6 +127,8 @@ func appendTrailer(table []byte) []byte {
 type segmentReader struct {
 	*vfs.Reader
 	*segmentTable
+	// keepsFrames makes readFrame set entry.frame.
+	keepsFrames bool
 }
 
 // segmentTable is immutable.
@@ -196,25 +205,31 @@ func (s *segmentReader) findFrame(height types.Height) int {
 
 // readFrame returns one entry for each height of frame. They are intact but not yet authenticated.
 func (s *segmentReader) readFrame(frame frameInfo) ([]*entry, error) {
-	return decodeFrame(s, frame, func(reader *codec.Reader) (entries []*entry) {
+	return decodeFrame(s, frame, func(reader *codec.Reader, compressed []byte) (entries []*entry) {
+		contentSize := reader.GetRemainingCount()
 		for height := frame.heights.First; height <= frame.heights.Last && reader.GetError() == nil; height++ {
 			if entries = append(entries, readEntry(reader)); entries[len(entries)-1].GetHeight() != height {
 				reader.Fail("the entry of height %d has another height", height)
 			}
 		}
+		// A frame that exceeds its content may be padded, and is compressed again.
+		if s.keepsFrames && len(entries) == 1 && contentSize >= max(minFrameBytes, len(compressed)) {
+			entries[0].frame = compressed
+		}
 		return entries
 	})
 }
 
-func decodeFrame[T any](segment *segmentReader, frame frameInfo, read func(*codec.Reader) T) (value T, err error) {
-	data, err := readRange(segment.Reader, frame.offset, frame.length)
+func decodeFrame[T any](segment *segmentReader, frame frameInfo, read func(reader *codec.Reader, compressed []byte) T) (value T, err error) {
+	compressed, err := readRange(segment.Reader, frame.offset, frame.length)
 	if err != nil {
 		return value, newSegmentError(segment.heights, frame.heights.First, err)
 	}
-	if crypto.HashBytes(data) != frame.hash {
+	var content []byte
+	if crypto.HashBytes(compressed) != frame.hash {
 		err = errChecksum
-	} else if data, err = getFrameDecoder().DecodeAll(data, nil); err == nil {
-		value, err = codec.Decode(data, read)
+	} else if content, err = getFrameDecoder().DecodeAll(compressed, nil); err == nil {
+		value, err = codec.Decode(content, func(reader *codec.Reader) T { return read(reader, compressed) })
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: frame of heights %d to %d at byte %d: %w", ErrInvalid, frame.heights.First, frame.heights.Last, frame.offset, err)

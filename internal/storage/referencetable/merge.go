@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// maxTableCount tables index a complete log between two merges. Each costs a lookup one read.
+	// maxTableCount tables index a complete log that still grows. Each costs a lookup one read. One more follows
+	// the inputs of a running merge if these reach the limit, and holds only what was flushed during that merge.
 	maxTableCount = 3
 	// mergeClassCount merges can run at once, each of its own class of sizes, so that a long one delays no short one.
 	// The first class ends at 1<<minClassBits pairs, and each further one is 1<<classStepBits times as large.
@@ -41,8 +42,8 @@ func getBinomialRank(pairCount int64, depth int, flushCount float64) float64 {
 	return math.Pow(math.Gamma(float64(depth+1))*float64(pairCount)/flushCount, 1/float64(depth))
 }
 
-// selectMerge returns adjacent tables to merge, of the class of sizes, or none.
-func (s *logState) selectMerge(class int, limits *limits) []*table {
+// selectMerge returns adjacent tables to merge, of the class of sizes, or none. It keeps a complete log at maxCount tables.
+func (s *logState) selectMerge(class, maxCount int, limits *limits) []*table {
 	// A running merge splits the tables, as does a part that is not indexed.
 	isComplete := s.isComplete()
 	for start, end := 0, 0; start < len(s.tables); start = max(end, start+1) {
@@ -51,7 +52,7 @@ func (s *logState) selectMerge(class int, limits *limits) []*table {
 		}
 		candidates := [][]*table{selectSimilarTables(s.tables[start:end], limits.maxFanIn)}
 		if isComplete && end == len(s.tables) {
-			candidates = append(candidates, selectNewestTables(s.tables[start:], maxTableCount-min(start, 1), limits))
+			candidates = append(candidates, selectNewestTables(s.tables[start:], max(maxCount-start, 1), limits))
 		}
 		for _, inputs := range candidates {
 			if len(inputs) > 1 && getMergeClass(sumPairs(inputs)) == class {
@@ -106,7 +107,11 @@ func selectSmallestTables(tables []*table, count int) []*table {
 // runMerge performs one merge of class, and reports whether there was one.
 func (t *Tables) runMerge(ctx context.Context, class int) (isChanged bool, err error) {
 	for _, log := range t.listActiveLogs() {
-		isMerged, mergeErr := log.mergeTables(ctx, class, &t.config)
+		maxCount := maxTableCount
+		if log.id.IsLegacy && t.getTip().isAtLegacyEnd(log.getState().head) { // It never grows again.
+			maxCount = 1
+		}
+		isMerged, mergeErr := log.mergeTables(ctx, class, maxCount, &t.config)
 		if isMerged {
 			return true, nil
 		}
@@ -115,14 +120,14 @@ func (t *Tables) runMerge(ctx context.Context, class int) (isChanged bool, err e
 	return false, err
 }
 
-func (l *firmLog) mergeTables(ctx context.Context, class int, config *Config) (isMerged bool, err error) {
+func (l *firmLog) mergeTables(ctx context.Context, class, maxCount int, config *Config) (isMerged bool, err error) {
 	setMerging := func(tables []*table, isMerging bool) {
 		for _, input := range tables {
 			input.isMerging = isMerging
 		}
 	}
 	l.writeMutex.Lock()
-	inputs, resetCount := l.selectMerge(class, &config.limits), l.resetCount
+	inputs, resetCount := l.selectMerge(class, maxCount, &config.limits), l.resetCount
 	setMerging(inputs, true)
 	l.writeMutex.Unlock()
 	if len(inputs) == 0 {

@@ -61,7 +61,7 @@ func simulateMerges(flushCount int) (writeCount float64, maxCount int) {
 		state.tables, state.recent.firstPage = append(state.tables, &table{pages: pageRange{flush, flush + 1}, pairCount: 1 << 19}), flush+1
 		writeCount++
 		for class := 0; class < mergeClassCount; class++ {
-			if inputs := state.selectMerge(class, settings); len(inputs) > 0 {
+			if inputs := state.selectMerge(class, maxTableCount, settings); len(inputs) > 0 {
 				merged, start := &table{pages: pageRange{inputs[0].pages.first, inputs[len(inputs)-1].pages.end}, pairCount: sumPairs(inputs)}, slices.Index(state.tables, inputs[0])
 				state.tables, writeCount, class = slices.Replace(state.tables, start, start+len(inputs), merged), writeCount+float64(merged.pages.getCount()), -1
 			}
@@ -82,13 +82,13 @@ func TestMergesKeepThreeTablesWithFewWrites(t *testing.T) {
 	}
 }
 
-func TestLongMergeLeavesAtMostFourTables(t *testing.T) {
+func TestLongMergeOfTheOldestTablesLeavesThreeTables(t *testing.T) {
 	state := &logState{head: cursor{isVerified: true}, recent: &recentSet{firstPage: 5}}
 	for page, pairCount := range []int64{1 << 36, 1 << 33, 1 << 22, 1 << 19, 1 << 19} {
 		state.tables = append(state.tables, &table{pages: pageRange{int64(page), int64(page) + 1}, pairCount: pairCount, isMerging: page < 2})
 	}
-	if inputs := state.selectMerge(0, &limits{maxRecentCount: 1 << 20, maxFanIn: 32}); !slices.Equal(inputs, state.tables[3:]) {
-		t.Errorf("the merge has %d inputs, expected the last 2", len(inputs))
+	if inputs := state.selectMerge(0, maxTableCount, &limits{maxRecentCount: 1 << 20, maxFanIn: 32}); !slices.Equal(inputs, state.tables[2:]) {
+		t.Errorf("the merge has %d inputs, expected the last 3", len(inputs))
 	}
 }
 

@@ -267,3 +267,19 @@ func TestFiltersStayWithinTheirLimitAndReturnAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestEndedLegacyLogIsMergedIntoOneTable(t *testing.T) {
+	c, disk := newTestChain(t, types.Protocol3), crashfs.New()
+	tables := c.openCompleteTables(disk)
+	legacyLog := referencelog.ID{Firm: 0, IsLegacy: true}
+	for c.getHeight() == 0 || len(tables.findLog(legacyLog).tables) < maxTableCount {
+		c.commitHeights(1, 1900)
+		requireNoError(t, tables.runSteps())
+	}
+	c.addResults(c.UpgradeToProtocol4(c.state)...)
+	c.commitHeights(1, 10)
+	c.requireComplete(tables)
+	if count := len(tables.findLog(legacyLog).tables); count != 1 {
+		t.Errorf("the legacy log has %d tables, expected 1", count)
+	}
+}
