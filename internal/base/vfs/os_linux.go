@@ -25,6 +25,13 @@ func (f osFile) StartWriteback(offset, length int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
 
+// StartReadahead may run concurrently with Close. It ignores errors, which ReadAt reports.
+func (f osFile) StartReadahead(offset, length int64) {
+	if connection, err := f.SyscallConn(); err == nil {
+		_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), offset, length, unix.FADV_WILLNEED) })
+	}
+}
+
 // Preallocate ignores errors: some file systems lack fallocate, and WriteAt reports a full disk.
 func (f osFile) Preallocate(offset, length int64) {
 	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)

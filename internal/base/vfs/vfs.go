@@ -51,6 +51,8 @@ type File interface {
 	// StartWriteback is a hint to start writing a range to the disk, so that a later Sync is shorter.
 	// It guarantees nothing; Sync reports any failure.
 	StartWriteback(offset, length int64)
+	// StartReadahead is a hint to start reading a range into the page cache, so that the reads of several ranges overlap.
+	StartReadahead(offset, length int64)
 	// Preallocate is a hint to reserve disk blocks for a range. It does not change the length.
 	Preallocate(offset, length int64)
 }

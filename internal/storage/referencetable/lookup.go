@@ -7,19 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// Once the reads of probeKeyCount or more keys take minDiskReadTime each, the table is not in the page cache, and a lookup continues
-	// with up to maxDiskReaders goroutines, so that their reads overlap.
-	probeKeyCount   = 2
-	minDiskReadTime = 20 * time.Microsecond
-	maxDiskReaders  = 16
+	// Once some reads take minDiskReadTime more than maxCachedReadTime each, the table is not all in the page cache. A lookup then
+	// starts up to maxReadaheadCount reads at once, which overlaps them and takes a third of the CPU time of blocking reads.
+	minDiskReadTime   = 20 * time.Microsecond
+	maxCachedReadTime = 5 * time.Microsecond
+	maxReadaheadCount = 128
 	// maxCandidates bounds the outcomes that one query makes the node read.
 	maxCandidates = 64
 )
@@ -200,34 +198,26 @@ func (d *directory) searchTable(ctx context.Context, t *table, keys []uint64) (m
 		return nil, err
 	}
 	defer releaseTable(t, file)
-	searchKeys := func(matches []pair, keys []uint64, buffer []byte) (_ []pair, err error) {
-		for index := 0; index < len(keys) && err == nil; index++ {
-			matches, err = t.findPairs(matches, file, keys[index], buffer)
-		}
-		return matches, cmp.Or(err, ctx.Err())
-	}
 	buffer := make([]byte, lookupBlockCount*blockSize+wordPadding)
-	for count, isCached := probeKeyCount, true; isCached && len(keys) > 0; count = min(2*count, 64) {
+	for count, isCached := 1, true; len(keys) > 0; count = min(2*count, maxReadaheadCount) {
+		if !isCached {
+			count = maxReadaheadCount
+		}
 		chunk, start := keys[:min(count, len(keys))], time.Now()
-		if matches, err = searchKeys(matches, chunk, buffer); err != nil {
+		for index := 0; index < len(chunk) && !isCached; index++ {
+			file.StartReadahead(t.getHomeBlock(chunk[index])*blockSize, lookupBlockCount*blockSize)
+		}
+		for _, key := range chunk {
+			if matches, err = t.findPairs(matches, file, key, buffer); err != nil {
+				return nil, err
+			}
+		}
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		keys, isCached = keys[len(chunk):], time.Since(start) < time.Duration(len(chunk))*minDiskReadTime
+		keys, isCached = keys[len(chunk):], isCached && time.Since(start) < minDiskReadTime+time.Duration(len(chunk))*maxCachedReadTime
 	}
-	if len(keys) == 0 {
-		return matches, nil
-	}
-	var readers errgroup.Group
-	chunks := slices.Collect(slices.Chunk(keys, (len(keys)-1)/maxDiskReaders+1))
-	results := make([][]pair, len(chunks))
-	for index, chunk := range chunks {
-		readers.Go(func() (err error) {
-			results[index], err = searchKeys(nil, chunk, make([]byte, len(buffer)))
-			return err
-		})
-	}
-	err = readers.Wait()
-	return append(matches, slices.Concat(results...)...), err
+	return matches, nil
 }
 
 // searchPages reads each page of v.matches once, and compares its entries with probes. A page without a key that the tables

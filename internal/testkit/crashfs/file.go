@@ -184,6 +184,8 @@ func (h *handle) Sync() error {
 
 func (h *handle) StartWriteback(_, _ int64) {}
 
+func (h *handle) StartReadahead(_, _ int64) {}
+
 func (h *handle) Preallocate(_, _ int64) {}
 
 func (h *handle) Close() error {
