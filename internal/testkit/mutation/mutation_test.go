@@ -86,7 +86,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	for _, candidate := range slices.Concat(mutants, scheduleMutants, settlementMutants) {
 		t.Run(candidate.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", "-count=1", candidate.testPackage)
+			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", "-count=1", "-failfast", candidate.testPackage)
 			var failedTests []string
 			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 				failedTests = append(failedTests, string(match[1]))
