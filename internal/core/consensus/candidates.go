@@ -21,6 +21,8 @@ type BlockCheck struct {
 // candidate is a block that a proposal or a certificate of this height names.
 type candidate struct {
 	payloadHash types.Hash
+	// announcedAt is when the first proposal or certificate of the block arrived.
+	announcedAt time.Duration
 	// round is the latest in which this node had a use for the block.
 	round types.Round
 	// manifest is nil until it arrives, and check until the block is in hand.
@@ -60,7 +62,7 @@ func (s *candidateSet) findCandidate(payloadHash types.Hash) *candidate {
 func (s *candidateSet) addCandidate(payloadHash types.Hash) *candidate {
 	block := s.findCandidate(payloadHash)
 	if block == nil {
-		block = &candidate{payloadHash: payloadHash, requestAt: never}
+		block = &candidate{payloadHash: payloadHash, announcedAt: s.getNow() - s.messageAge, requestAt: never}
 		s.blocks = append(s.blocks, block)
 	}
 	block.round = s.round.number
@@ -82,7 +84,7 @@ func (s *candidateSet) dropOldCandidates() (dropped []types.Hash) {
 func (s *candidateSet) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
 	if block := s.addCandidate(manifest.Header.Payload.GetHash()); block.check == nil {
 		block.manifest = manifest
-		s.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
+		s.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed, AnnouncedAt: block.announcedAt})
 	}
 }
 

@@ -49,6 +49,9 @@ type LoadBlock struct {
 	Sources  []transport.PeerID
 	// IsStreamed says that the parts are being pushed, so pulling them at once would be wasteful.
 	IsStreamed bool
+	// AnnouncedAt is the monotonic time at which the first proposal or certificate of the block arrived. That can be long before
+	// this node entered the height, since a faulty proposer can withhold the parent.
+	AnnouncedAt time.Duration
 }
 
 // LoadLockedBlock asks to read the block of the stored lock from the log, for HandleStoredBlock.

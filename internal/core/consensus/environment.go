@@ -18,6 +18,8 @@ type environment struct {
 	// peersByPower lists the view's validators by descending power, then those that are about to join.
 	peersByPower []transport.PeerID
 	roles        groupRoles
+	// messageAge is how long the message that is being dispatched was deferred.
+	messageAge time.Duration
 }
 
 func (e *environment) setView(view *schedule.View, parentCommit *types.SignedStatement) {

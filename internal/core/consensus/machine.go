@@ -252,9 +252,11 @@ func (m *Machine) replayDeferred() bool {
 	ready := m.lag.takeReadyMessages()
 	for _, entry := range ready {
 		if !m.filter.isDistrusted(entry.peer) {
+			m.messageAge = m.getNow() - entry.arrivedAt
 			m.dispatchMessage(entry.peer, entry.message)
 		}
 	}
+	m.messageAge = 0
 	return len(ready) > 0
 }
 

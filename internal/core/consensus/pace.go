@@ -23,14 +23,23 @@ type pacer struct {
 	bucket ratelimit.Bucket
 	// tokenAt is when the bucket has the token of the current height.
 	tokenAt time.Duration
+	// tokenPeriod is the refill time of one token.
+	tokenPeriod time.Duration
 }
 
 // spendToken charges a committed height. The bucket never goes into debt, so a node that has just caught up
 // waits less than one interval.
 func (p *pacer) spendToken(now, interval time.Duration) {
 	cost := interval * 100 / paceRatePercent
+	p.tokenPeriod = cost
 	p.bucket.Spend(now, min(cost, paceBurst*cost-p.bucket.GetRefillTime(now)))
 	p.tokenAt = now + p.bucket.GetDelay(now, (paceBurst-1)*cost)
+}
+
+// getTrailingTokenTime returns the latest tokenAt of a validator that entered the height by enteredAt, and got an earlier block up to
+// an interval after this node. Its bucket trails by that time until both fill up, which faulty proposers can prevent.
+func (p *pacer) getTrailingTokenTime(enteredAt time.Duration) time.Duration {
+	return min(p.bucket.GetDelay(0, (paceBurst-2)*p.tokenPeriod), enteredAt+p.tokenPeriod)
 }
 
 // measurePaceInterval extends a short block interval to the one-way delay of the most distant connected validator. Otherwise a nearby

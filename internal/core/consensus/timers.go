@@ -79,8 +79,8 @@ func (t *roundTimer) scheduleBlock(isFirstHeight bool) {
 		// A backdated parent must not shorten the next proposer's time.
 		latestAt = max(latestAt, min(now, t.round.proposedAt)+interval)
 	}
-	// The proposer and the other voters can measure a longer pace interval than this node.
-	t.dueTolerance = latestAt - t.dueAt + max(maxGossipInterval-interval, 0)
+	// The proposer and the other voters can get their token later than this node, and measure a longer pace interval.
+	t.dueTolerance = max(latestAt, t.pacer.getTrailingTokenTime(now)) - t.dueAt + max(maxGossipInterval-interval, 0)
 }
 
 // recordDecisionTime sets loadDelay. decisionTime runs from the parent's proposal, or its due time if that was later, to its commit, less the
@@ -219,10 +219,11 @@ func (t *roundTimer) recordStreamedPart() {
 	}
 }
 
-// allowRecovery gives the proposer the time to obtain the parent. It counts from this node's entry into the height, so a false claim gains little.
+// allowRecovery gives the proposer the time to obtain the parent, and then its token. It counts from this node's entry into the height, so a false claim gains little.
 func (t *roundTimer) allowRecovery() {
-	recoveryTime := lagDelay + recoveryStepCount*(t.config.Timing.ProposalTimeout*timelyEighths/8+t.roundTrip) + t.loadDelay/2
-	t.timelyUntil = max(t.timelyUntil, t.height.enteredAt+recoveryTime)
+	stepTime := t.config.Timing.ProposalTimeout*timelyEighths/8 + t.roundTrip
+	recoveredAt := t.height.enteredAt + lagDelay + recoveryStepCount*stepTime + t.loadDelay/2
+	t.timelyUntil = max(t.timelyUntil, recoveredAt, t.pacer.getTrailingTokenTime(recoveredAt)+stepTime)
 }
 
 func (t *roundTimer) scheduleRoundTripCheck() {

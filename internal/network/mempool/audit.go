@@ -89,12 +89,12 @@ func (m *Mempool) HandleStreamedSlice(height types.Height, round types.Round, ha
 	}
 }
 
-// HandleProposal reports that the block with header has been built, so that it owes no later offer.
-func (m *Mempool) HandleProposal(header *types.Header) {
+// HandleProposal reports that the block with header had been built by the monotonic time announcedAt, so that it owes no later offer.
+func (m *Mempool) HandleProposal(header *types.Header, announcedAt time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if _, isKnown := m.audit.proposalTimes[header.Payload.Proposer]; !isKnown && header.Context.Height == m.view.GetHeight() {
-		m.audit.proposalTimes[header.Payload.Proposer] = m.getNow()
+		m.audit.proposalTimes[header.Payload.Proposer] = announcedAt
 	}
 }
 

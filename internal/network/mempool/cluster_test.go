@@ -209,7 +209,7 @@ func (c *testCluster) commitBlock(bundles ...*types.Bundle) (reportCount int) {
 		for _, batch := range types.ListBatches(bundles) {
 			node.commitHeights[batch.ID] = cmp.Or(node.commitHeights[batch.ID], node.height)
 		}
-		node.HandleProposal(&block.Header)
+		node.HandleProposal(&block.Header, node.getNow())
 		node.HandleCommit(block)
 		node.broadcast.HandleCommit(block)
 		c.enterHeight(node)

@@ -146,7 +146,6 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 
 // Load collects the parts of manifest, pulling missing ones from sources, and reports to OnChecked.
 func (a *Assembler) Load(manifest *types.Manifest, sources []transport.PeerID, isStreamed bool) {
-	a.config.Mempool.HandleProposal(&manifest.Header)
 	a.postAtHeight(manifest.Header.Context.Height, func(work *heightWork) {
 		missing := slices.DeleteFunc(getPartHashes(manifest), func(hash types.Hash) bool { return work.parts[hash] != nil })
 		if known := work.findLoad(manifest.Header.Payload.GetHash()); len(missing) > 0 && (known == nil || known.check == nil) {

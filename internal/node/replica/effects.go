@@ -61,6 +61,7 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.builder.Build(r.view, effect)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
+		r.Mempool.HandleProposal(&effect.Manifest.Header, effect.AnnouncedAt)
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.LoadLockedBlock:
 		r.postAt(effect.Lock.Height, func() { r.restoreLockedBlock(effect.Lock) })

@@ -39,7 +39,10 @@ var scheduleMutants = []mutant{
 	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + requestDelay", "never"}}},
 	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && t.getNow()-t.polls[index].startedAt >= minPresenceWait", ""}}},
 
-	{"lagging proposer gets no time", consensusPackage, []patch{{timersFile, "t.height.enteredAt+recoveryTime", "0*recoveryTime"}}},
+	{"lagging proposer gets no time", consensusPackage, []patch{{timersFile, "recoveredAt, t.pacer.getTrailingTokenTime(recoveredAt)+stepTime", "0*recoveredAt"}}},
+	{"voters ignore a trailing bucket", simulator, []patch{{timersFile, "max(latestAt, t.pacer.getTrailingTokenTime(now))", "latestAt"}}},
+	{"lagging proposer gets no time for its token", simulator, []patch{{timersFile, ", t.pacer.getTrailingTokenTime(recoveredAt)+stepTime", ""}}},
+	{"deferred proposal counts from its replay", simulator, []patch{{candidatesFile, " - s.messageAge", ""}}},
 	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{timersFile, "latestAt; !isFirstHeight", "latestAt; false"}}},
 	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, " || r.isAwaitedAt(entry.position):", ":"}}},
 	{"lagging proposer asks late", consensusPackage, []patch{{lagFile, "delay = 0", ""}}},

@@ -2,13 +2,11 @@ package simulator
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -177,20 +175,72 @@ func TestMessagesOfALostRoundDoNotGrowWithTheValidatorCount(t *testing.T) {
 	}
 }
 
-// findViolation returns the violation of seed, which must be nil or contain expectedText.
-func findViolation(t *testing.T, seed uint64, expectedText string) error {
-	t.Helper()
-	violation := Run(seed, nil).Violation
-	if violation != nil && !strings.Contains(violation.Error(), expectedText) {
-		t.Fatalf("seed %d breaks another promise: %v", seed, violation)
+// withholdBlock keeps the block of height from victim, until the returned function is called.
+func (s *script) withholdBlock(height types.Height, victim *node) (release func()) {
+	var manifest *types.Manifest
+	s.filterMessage = func(message *simnet.Message) bool {
+		isBlock := message.Channel == transport.Sync
+		switch decoded := decodeConsensusMessage(message).(type) {
+		case *consensus.BlockResponse:
+			isBlock = true
+		case *consensus.ProposalMessage:
+			if isBlock = decoded.Manifest.Header.Context.Height == height; isBlock {
+				manifest = decoded.Manifest
+			}
+		}
+		return message.To != victim.endpoint || !isBlock
 	}
-	return violation
+	return func() {
+		s.filterMessage = nil
+		proof := s.commits.proofs[height]
+		s.showCertificate(proof.Header.GetStatement(types.Precommit, proof.Commit.Round), victim)
+		s.deliver(&consensus.BlockResponse{Manifest: manifest}, victim)
+	}
 }
 
+// Two faulty proposers empty the pace buckets. The next proposer has got the block before theirs late, so its token is late too.
+func TestHonestProposerKeepsItsTurnsAfterALateBlock(t *testing.T) {
+	for name, isLaggingInOwnTurn := range map[string]bool{"it lags in its turn": true, "it has caught up": false} {
+		t.Run(name, func(t *testing.T) {
+			runAttackScript(t, withTwoByzantineTurns, func(s *script) {
+				s.enterHeight(firstByzantineHeight - 1)
+				s.complainers, s.adversary.strategy.proposalRate = map[complaintKey]keySet{}, 0
+				proposer := s.nodes[s.view.PredictProposer(firstByzantineHeight+2, 0)]
+				s.requireCondition(!proposer.isByzantine && proposer != s.findProposer(s.view, 0), "the script needs an honest proposer without the first turn")
+				releaseBlock := s.withholdBlock(s.height, proposer)
+				for range 2 {
+					s.awaitCommit(time.Minute, s.height, s.listOtherNodes(proposer)...)
+					s.height, s.view = s.height+1, s.commits.views[s.height+1]
+					s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+				}
+				if !isLaggingInOwnTurn { // The parent then needs the vote of the next proposer.
+					s.adversary.strategy.voteRate = 0
+				}
+				s.runFor(600 * time.Millisecond)
+				releaseBlock()
+				s.requireAllPrevote(s.height+1, 0)
+				s.requireCondition(!s.isDemotedAfterTurn(), "honest %v is demoted", proposer)
+			})
+		})
+	}
+}
+
+// A voter that lacks the parent offers a bundle to the next proposer, whose block has arrived already.
 func TestValidatorThatGetsTheParentLateReportsNoHonestOmission(t *testing.T) {
-	knownissue.ExpectFailure(t, "late-parent-causes-false-omission", findViolation(t, 103908, "omits a bundle"))
-}
-
-func TestHonestProposerKeepsItsTurnsAfterALateParent(t *testing.T) {
-	knownissue.ExpectFailure(t, "late-parent-demotes-honest-proposer", findViolation(t, 703396, "a complaint against honest"))
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		proposer := s.enterFaultyTurn()
+		voter := s.listOtherNodes(proposer)[0]
+		s.complainers = map[complaintKey]keySet{}
+		releaseBlock := s.withholdBlock(s.height, voter)
+		// The bundle is too young for the voter's first offer pass, and is offered in its second.
+		s.runFor(550 * time.Millisecond)
+		s.showBundle(voter, s.workload.newBatch(s.commits.tip-1))
+		s.runFor(450 * time.Millisecond)
+		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+		s.runFor(900 * time.Millisecond)
+		offeredCount := voter.replica.Mempool.GetStatistics().OfferedBundles
+		s.requireCondition(offeredCount > 0 && voter.getTip() < s.height && proposer.getTip() > s.height, "the script needs an offer of a voter that lags")
+		releaseBlock()
+		s.enterHeight(s.height + 3)
+	})
 }
