@@ -41,8 +41,10 @@ type node struct {
 	isByzantine bool
 	// isRetired keeps the node down for the rest of the run.
 	isRetired bool
-	scheme    types.Scheme
-	disk      *crashfs.FS
+	// completedUpgrades names the upgrades that the node's release has.
+	completedUpgrades []string
+	scheme            types.Scheme
+	disk              *crashfs.FS
 	// markDisk holds the signer mark. It loses power together with disk.
 	markDisk    *crashfs.FS
 	clockOffset time.Duration
@@ -151,6 +153,7 @@ func (n *node) newReplicaConfig() replica.Config {
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               n.disk, DataDirectory: dataDirectory, Network: auditedNetwork{n.endpoint, n, process}, NewLoop: process.NewLoop,
 		Logger: c.newLogger(n), SnapshotInterval: c.config.snapshotInterval, IgnoresReplayBytes: c.config.hasRestartSnapshots,
+		CompletedUpgrades: n.completedUpgrades,
 		// Simulated chains are so short that catch-up would end during the default wait for offers.
 		Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag, OfferCollectionTime: time.Microsecond}, Store: n.getStoreOptions(),
 	}
