@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -93,6 +94,7 @@ func TestFaultyFirmCannotHideAnEnd(t *testing.T) {
 }
 
 func TestWaitOutlastsAnOutageAndAPrunedFeed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f, rows := newFixture(t, longWindow), newWaitingRows(1)
 	results := f.settleEach(f.newClient(0), rows)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
@@ -41,6 +42,7 @@ func (f *fixture) readConcurrently(c *client.Client) (pageCount int64) {
 }
 
 func TestEpochProofsAreFetchedOnceAndKeptBetweenRuns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newAgedFixture(t)
 	config := f.newConfig()

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -240,6 +241,7 @@ func TestListHasEachCaseThatTheNodeHeldThroughoutOnce(t *testing.T) {
 
 // Two honest firms have removed different cases, and blocks commit a further one before each of their answers.
 func TestActiveOffenderDoesNotBlockTheEvidenceList(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, isSilent := range map[string]bool{"killed offender": false, "silent offender": true} {
 		t.Run(name, func(t *testing.T) {

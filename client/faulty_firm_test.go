@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -63,6 +64,7 @@ func newFalseCoverage(height uint64) nodeFaults {
 }
 
 func TestFaultyIndexNeitherChangesNorBlocksAResult(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, getFaults := range map[string]func(otherUse types.Position) nodeFaults{
 		"hidden use":          func(types.Position) nodeFaults { return nodeFaults{hidesUses: true} },

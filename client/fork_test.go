@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -25,6 +26,7 @@ func TestCrossCheckFindsAForkWhoseOtherBranchHasStalled(t *testing.T) {
 }
 
 func TestSavedEpochProofsOfAnotherBranchShowAFork(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// The other branch ends within the saved epochs, or above them. An uncertified one is only a faulty node.
 	for _, test := range []struct {
 		height      types.Height

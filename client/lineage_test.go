@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -41,6 +42,7 @@ func TestNodeThatServesTheSavedBlockCannotHideAnotherBranch(t *testing.T) {
 }
 
 func TestRowIsNotSignedWithoutAProofThatTheChainExtendsTheSavedBlock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSavedBlockFixture(t)
 	disguised := f.disguiseBranch()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
@@ -24,6 +25,7 @@ func TestTimeoutDuringTheFirstCheckNamesTheMissingQuorum(t *testing.T) {
 }
 
 func TestSilentNodesDoNotHideACredentialError(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{isPaused: true})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
@@ -29,6 +30,7 @@ func (w slowWriter) Write(data []byte) (int, error) {
 }
 
 func TestNodeThatTricklesItsResponseCannotHoldARead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, longWindow)
 	first := f.settle(f.newClient(0), newRow(0, "paid", 1))

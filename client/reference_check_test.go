@@ -12,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -108,6 +109,7 @@ func TestStaleOwnIndexCausesNoRefusalOfAPaidRow(t *testing.T) {
 }
 
 func TestUseBetweenCheckAndAdmissionRefusesNoOtherRowOfTheBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, 8*shortWindow)
 	rows := newRows(0, "row-", 3)
@@ -165,6 +167,7 @@ func newClientWithChangingRule(t *testing.T) (*fixture, *client.Client) {
 }
 
 func TestReferenceCheckSurvivesAChangeOfTheWitnessRule(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f, c := newClientWithChangingRule(t)
 	for index := range 50 {
 		f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, fmt.Sprint("row-", index), 1))...)

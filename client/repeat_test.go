@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -72,6 +73,7 @@ func TestRerunOverManyBlocksAsksForFewBlocksAtOnce(t *testing.T) {
 }
 
 func TestRerunFinishesIfItsReceiptsTakeLongerThanTheTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const timeout, rowCount, requestLimit = 4 * time.Second, 6 * 16, 16
 	f := newFixture(t, longWindow)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -72,6 +73,7 @@ func (f *savedBlockFixture) listBlockFiles() []string {
 }
 
 func TestBlockOfAnEarlierRunShowsAForkWithEqualValidatorSets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const savedHeight = 25
 	for name, test := range map[string]struct{ branchHeight, readHeight types.Height }{

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -90,6 +91,7 @@ func TestUncheckedBatchReachesNoOtherFirm(t *testing.T) {
 }
 
 func TestBatchFailsOverWithoutAnotherSignatureAndIsCheckedOnlyIfItsOwnNodeDidNot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, omitsCheck := range []bool{false, true} {
 		f := newFixture(t, longWindow)

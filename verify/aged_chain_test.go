@@ -12,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -71,6 +72,7 @@ func TestReceiptSizeFollowsChangesOfTheSetAndNotAge(t *testing.T) {
 }
 
 func TestEveryHeightOfAnUpgradedChainHasAShortProofFromEveryAnchor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	parameters := types.NewDefaultParameters()
 	parameters.EpochLength = 4
 	chain := proofchain.New(parameters, 3, 2, 1)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -130,6 +131,7 @@ func TestManyRunsStoreTheEpochProofsOfAnEpochOnce(t *testing.T) {
 }
 
 func TestAlteredOrTruncatedSetProvesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newSetFixture(t)
 	content := f.encodeSet(nil, types.Position{Height: 5, Index: 1}, types.Position{Height: 5, Index: 4})
 	for offset := range content {

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 func TestStrokesLigaturesAndFurtherQuotesMakeLookalikes(t *testing.T) {
@@ -28,6 +29,7 @@ func TestStrokesLigaturesAndFurtherQuotesMakeLookalikes(t *testing.T) {
 
 // Both forms are consensus rules.
 func TestFormsOfEveryCharacterAreFrozen(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const expected = "c5ceafacd7e9eb1c770343ef5141c203f83400f75c1dbf29b9806ce49120e234"
 	hash := sha256.New()
 	for character := range rune(utf8.MaxRune + 1) {

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -233,6 +234,7 @@ func (c *randomConsortium) checkInvariants(result *chain.Result) {
 }
 
 func TestRandomMembershipChangesNeverHaltTheChainOrChangeTheSupply(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	seedCount, counts := uint64(60), map[string]int{}
 	if testing.Short() {
 		seedCount = 16

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -33,6 +34,7 @@ func newPopulatedChain() (*chaintest.Fixture, *chain.State, *chain.Result) {
 }
 
 func TestEverySnapshotByteIsAuthenticated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fixture, state, _ := newPopulatedChain()
 	snapshot := encodeSnapshot(t, state)
 	checkRefused := func(description string, index int, data []byte) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -66,6 +67,7 @@ func TestBackfillIsPipelinedBesideSilentSlowAndLyingPeers(t *testing.T) {
 }
 
 func TestBackfillTakesOnlyTheSpareCapacityOfEitherEnd(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := newTestCluster(t, 1, 4, 10)
 	cluster.rowCount = 8000
 	sourceShare := 1.0
@@ -158,6 +160,7 @@ func measureBackfillTime(t *testing.T, seed uint64, chunkDelay time.Duration) ti
 
 // Backfill has one source at a time, and the slow one answers just within responseTimeout.
 func TestOneSlowPeerDoesNotSlowABackfill(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Sources are selected at random, so the times are summed over several seeds.
 	const seedCount = 8
 	var promptTime, slowTime time.Duration
@@ -171,6 +174,7 @@ func TestOneSlowPeerDoesNotSlowABackfill(t *testing.T) {
 }
 
 func TestBackfillReturnsToFastPeersAfterTheirTimeouts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const slowPeerIndex, seedCount = 2, 4
 	var totalTime time.Duration
 	for seed := range uint64(seedCount) {

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -133,6 +134,7 @@ func TestCatchUpKeepsASourceOfLargeAuthenticResults(t *testing.T) {
 }
 
 func TestCatchUpEndsBehindASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const validatorCount, heightCount = 10, 24
 	for _, megabits := range []int64{1, 5} {
 		cluster, topology := newTestCluster(t, 1, validatorCount, 4), simnet.NewLocalTopology()
@@ -172,6 +174,7 @@ func TestSourceWithTheLongestAllowanceHoldsNoCatchUp(t *testing.T) {
 
 // Every attempt begins with small downloads, which are prompt on any link and must not shorten the snapshot's timeouts.
 func TestStateSyncEndsBehindASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const accountCount, heightCount = 300_000, 3000
 	for _, megabits := range []int64{1, 3} {
 		cluster, topology := newTestCluster(t, 1, 4, accountCount), simnet.NewLocalTopology()
@@ -189,6 +192,7 @@ func TestStateSyncEndsBehindASlowLink(t *testing.T) {
 }
 
 func TestNodeCatchesUpByBlocksAfterASnapshotWhoseDownloadTookManyHeights(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const blockInterval, snapshotInterval = 30 * time.Millisecond, 100
 	cluster, topology := newTestCluster(t, 1, 4, 4), simnet.NewLocalTopology()
 	parameters := cluster.chain.Genesis.Parameters
@@ -237,6 +241,7 @@ func TestDownloadOutlastsTheRemovalOfItsSnapshot(t *testing.T) {
 }
 
 func TestCatchUpPrefersNearSourcesAndCompletesFromDistantOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasNearSource := range []bool{true, false} {
 		cluster := newTestCluster(t, 1, 8, 4)
 		cluster.network, cluster.rowCount = cluster.NewNetworkOn(simnet.NewGlobalTopology()), 6000

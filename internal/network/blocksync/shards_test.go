@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -125,6 +126,7 @@ func (c *testCluster) waitForLog(timeout time.Duration, actual, expected *memory
 }
 
 func TestShardsArriveBesideLyingSilentAndSlowPeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const byteCount, minReferencesPerSecond = 80 << 20, 4_000_000
 	id := referencelog.ID{Firm: 1}
 	authentic, forged := generateLog(id, byteCount, 1), generateLog(id, byteCount, 2)

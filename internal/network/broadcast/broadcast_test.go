@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,6 +39,7 @@ func TestBlockCrossesNoLongLinkAgainAndEntersEachMachineOnce(t *testing.T) {
 }
 
 func TestValidatorsRouteAroundRelaysThatDropEverything(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, topology := range map[string]*simnet.Topology{"local": simnet.NewLocalTopology(), "global": simnet.NewGlobalTopology()} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newCluster(t, 96, topology)

@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -44,6 +45,7 @@ func newForkedCluster(t *testing.T, ownHeight, peerHeight types.Height, alterBra
 }
 
 func TestNodeOnAnotherBranchRaisesTheAlarmThroughTheSyncChannel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	changeSet := func(c *testCluster) { c.sendEvidence(1, 2, c.newDoubleVote(2, 6)) }
 	keepSet := func(*testCluster) {}
 	for name, test := range map[string]struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -39,6 +40,7 @@ func (c *testCluster) getNextPrevote(round types.Round) types.Statement {
 }
 
 func TestFloodOfVotesMasksNoEquivocation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const offender, accomplice = 6, 5
 	type flood func(c *testCluster, count int, prevote types.Statement) []types.SignedStatement
 	forge := func(signer int, getStatement func(types.Statement, int) types.Statement) flood {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 func TestConnectOutlastsALongRoundTripWhileItIsRetried(t *testing.T) {
@@ -30,6 +32,7 @@ func TestConnectOutlastsALongRoundTripWhileItIsRetried(t *testing.T) {
 
 // With a round trip of 6 s, a handshake takes at least 12 s.
 func TestHandshakeOutlastsTwoLongRoundTrips(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	dialer, target := startNode(t, 1), startNode(t, 2)
 	p := startProxy(t, target.peer.Address)

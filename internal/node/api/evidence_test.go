@@ -19,6 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -184,6 +185,7 @@ func checkEvidenceCallBesideNoise(t *testing.T, noisyCount, voteCount int) (viol
 
 // Anonymous callers of one address share its slots, which a submission holds until its votes are checked.
 func TestEvidenceCallIsAnsweredBesideANoisyCallerOfItsAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, noise := range []struct{ callerCount, voteCount int }{{0, 0}, {32, 400}, {256, maxShortVoteCount + 1}, {256, maxShortVoteCount}, {256, 2}} {
 		if err := checkEvidenceCallBesideNoise(t, noise.callerCount, noise.voteCount); err != nil {
 			t.Errorf("beside %+v: %v", noise, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -78,6 +79,7 @@ func (c *testCluster) countVotes(index int) *int {
 }
 
 func TestChainMovesToProtocol4AcrossAPowerCutAtAnyTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for cutTime := time.Duration(0); cutTime < 6*time.Second; cutTime += 130 * time.Millisecond {
 		cluster := newStoppedCluster(t, types.Protocol3)
 		storeResults(t, cluster.buildProtocol3Chain(protocol4StopHeight-1), cluster.nodes[:2])

@@ -18,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -31,6 +32,7 @@ func (n *testNode) changeStore(t *testing.T, change func(*store.Store) error) {
 }
 
 func TestRestoreFromAnArchiveDoesNotPassAStop(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Run("validator", func(t *testing.T) { testRestoreAboveAStop(t, false) })
 	t.Run("follower", func(t *testing.T) { testRestoreAboveAStop(t, true) })
 }
@@ -103,6 +105,7 @@ func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool, blockCount ty
 }
 
 func TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for blockCount := range types.Height(3) {
 		if err := errors.Join(findPassedStopAfterRestore(t, false, blockCount), findPassedStopAfterRestore(t, true, blockCount)); err != nil {
 			t.Error(err)

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -55,6 +56,7 @@ func TestPruningKeepsWhatIsStillNeeded(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteLosesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	start := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
 	for crashIndex, isComplete := 1, false; !isComplete; crashIndex += getFaultStride() {
 		n := start.cloneNode()

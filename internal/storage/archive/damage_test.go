@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 func TestKnownDamageOutlastsARestartUntilItIsRepaired(t *testing.T) {
@@ -143,6 +144,7 @@ func runFaultCombinations(t *testing.T, names []string, check func(t *testing.T,
 }
 
 func TestRepairDependsOnNoSingleObject(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	source := createArchivedNode(t, nil)
 	names := []string{accountsName, getSegmentName(firstSegment), getSegmentName(store.Range{First: 31, Last: 40}), getEpochProofName(1), getSnapshotName(27)}
 	runFaultCombinations(t, names, func(t *testing.T, faultsByName map[string]string) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -34,6 +35,7 @@ func crashAtEveryWrite(t *testing.T, work func(*crashfs.FS) error, recover func(
 }
 
 func TestCrashAtEveryWriteOfFollowingAndMerging(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestChain(t, types.Protocol4)
 	c.commitHeights(7, 1500)
 	crashAtEveryWrite(t, func(disk *crashfs.FS) error {

@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -22,32 +24,45 @@ const StartTimeout = 2 * time.Minute
 // raceOptions make a process with the race detector exit on a race, and skip its one-second sleep at exit.
 const raceOptions = "GORACE=halt_on_error=1 atexit_sleep_ms=0"
 
-// executable is the path of the binary that Main built.
-var executable string
+// binaryDirectory is the temporary directory that Main created.
+var binaryDirectory string
 
-// Main builds the zuvaro binary, runs the tests and removes it. A package calls it from TestMain.
-func Main(m *testing.M) {
-	directory, err := os.MkdirTemp("", "zuvaro-test-")
-	if err != nil {
-		panic(err)
+// getExecutable builds the zuvaro binary at its first call. The binary has the race detector whenever the test has it.
+var getExecutable = sync.OnceValue(func() string {
+	if binaryDirectory == "" {
+		panic("TestMain has not called devnettest.Main")
 	}
-	defer os.RemoveAll(directory)
-	executable = filepath.Join(directory, "zuvaro")
-	arguments := append(append([]string{"build"}, buildFlags...), "-o", executable, "github.com/zuvaro-exchange-union/zuvaro/cmd/zuvaro")
-	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+	path := filepath.Join(binaryDirectory, "zuvaro")
+	command := exec.Command("go", "build", fmt.Sprint("-race=", slowtest.HasRaceDetector), "-o", path, "github.com/zuvaro-exchange-union/zuvaro/cmd/zuvaro")
+	command.Dir = packageDirectory
+	if output, err := command.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build zuvaro: %v\n%s", err, output))
 	}
+	return path
+})
+
+// packageDirectory is the working directory at the start, which a test may change.
+var packageDirectory, _ = os.Getwd()
+
+// Main runs the tests, and removes the zuvaro binary. A package calls it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "zuvaro-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
 	m.Run()
 }
 
-// NewLaunchOptions returns options that run the binary that Main built.
+// NewLaunchOptions returns options that run the zuvaro binary of this checkout.
 func NewLaunchOptions() devnet.LaunchOptions {
-	return devnet.LaunchOptions{Executable: executable, Environment: []string{"GOMAXPROCS=2", raceOptions}}
+	return devnet.LaunchOptions{Executable: getExecutable(), Environment: []string{"GOMAXPROCS=2", raceOptions}}
 }
 
-// NewInitOptions returns generated validators with sample accounts and a block every 200 ms.
+// NewInitOptions returns generated validators with sample accounts and a block every 200 ms. Like Open, it calls slowtest.SkipIfShort.
 func NewInitOptions(t testing.TB, validatorCount int) devnet.InitOptions {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	validators, err := devnet.GenerateValidators(validatorCount, 1)
 	if err != nil {
 		t.Fatal(err)
@@ -60,6 +75,7 @@ func NewInitOptions(t testing.TB, validatorCount int) devnet.InitOptions {
 // Open opens a devnet whose nodes are killed when the test ends. A failed test prints their logs.
 func Open(t testing.TB, directory string) *devnet.Devnet {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	cluster, err := devnet.Open(directory, NewLaunchOptions())
 	if err != nil {
 		t.Fatal(err)
@@ -111,7 +127,7 @@ type Output struct {
 // NewCommand returns a zuvaro command that is killed when the test ends. It has its own session, as each node of a devnet has.
 // Linux divides processor time between sessions, so it would otherwise share one node's time with every package of "go test".
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command := exec.CommandContext(t.Context(), getExecutable(), arguments...)
 	command.Env, command.SysProcAttr = append(os.Environ(), raceOptions), &syscall.SysProcAttr{Setsid: true}
 	devnet.KillOnParentExit(command.SysProcAttr)
 	return command

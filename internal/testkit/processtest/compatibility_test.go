@@ -25,6 +25,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -78,6 +79,7 @@ func TestWriteFormatFixture(t *testing.T) {
 }
 
 func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	releases, err := os.ReadDir(fixturesDirectory)
 	if requireNoError(t, err); len(releases) == 0 {
 		t.Fatalf("%s is empty", fixturesDirectory)

@@ -54,6 +54,19 @@ func deriveValidatorKey(name string) *crypto.BLSPrivateKey {
 	return key.(*crypto.BLSPrivateKey)
 }
 
+// signatureCache maps a validator's name and a message to its signature. The chains of a package's tests share most blocks.
+var signatureCache sync.Map
+
+func signAsValidator(name string, message []byte) crypto.BLSSignature {
+	cacheKey := [...]string{name, string(message)}
+	signature, isCached := signatureCache.Load(cacheKey)
+	if !isCached {
+		signature = deriveValidatorKey(name).Sign(message)
+		signatureCache.Store(cacheKey, signature)
+	}
+	return signature.(crypto.BLSSignature)
+}
+
 // NewValidator returns the registered validator with number.
 func NewValidator(number int, power types.Power) types.Validator {
 	name, firm := fmt.Sprintf("v%03d", number), types.FirmID(number%FirmCount)
@@ -154,7 +167,7 @@ func (c *Chain) Sign(statement types.Statement, validators *types.ValidatorSet, 
 	for index, validator := range validators.GetValidators() {
 		if len(indexes) == 0 || slices.Contains(indexes, index) {
 			aggregate.Signers.Add(index)
-			signatures = append(signatures, deriveValidatorKey(validator.Name).Sign(statement.GetSigningBytes(c.ID)))
+			signatures = append(signatures, signAsValidator(validator.Name, statement.GetSigningBytes(c.ID)))
 		}
 	}
 	aggregate.Signature = mustSucceed(crypto.AggregateBLS(signatures))

@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -236,6 +237,7 @@ func changeLastRow(status types.Status, change func([]types.Outcome) []types.Out
 }
 
 func TestModelFindsEachSeededDefect(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	remaining := maps.Clone(defects)
 	for seed := uint64(0); len(remaining) > 0 && seed < 20; seed++ {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,6 +39,7 @@ func (c *Cluster) resendRefusedBatches(entry *Node, waiting []*types.Batch) {
 }
 
 func TestBacklogOnSlowLinksStallsNoHeightAndDrains(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const batchCount, transfersPerBatch, maxCommitGap = 100, 2000, 30 * time.Second
 	for _, megabits := range []int64{4, 10} {
 		runOnSlowLinks(t, 4, megabits, func(t *testing.T, cluster *Cluster) {
@@ -63,6 +65,7 @@ func TestBacklogOnSlowLinksStallsNoHeightAndDrains(t *testing.T) {
 
 // Spreading the backlog takes longer than broadcast.PoolLifetime.
 func TestBacklogOfSeveralFirmsOnSlowLinksDrains(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const validatorCount, batchCount, transfersPerBatch = 7, 500, 200
 	for megabits, timeout := range map[int64]time.Duration{2: 150 * time.Second, 5: time.Minute} {
 		runOnSlowLinks(t, validatorCount, megabits, func(t *testing.T, cluster *Cluster) {

@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -31,6 +32,7 @@ func (c *Cluster) sendToProposerOnly(sender *Node, period time.Duration) {
 }
 
 func TestBatchesThatOnlyTheProposerIsSentDoNotDelayTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := newTestCluster(simnet.NewGlobalTopology())
 	cluster.sendToProposerOnly(cluster.Nodes[len(cluster.Nodes)-1], 40*time.Millisecond)
 	if latency := modelchain.Must(cluster.Run(testLoad)).GetLatency(0.99); latency > 1800*time.Millisecond {
@@ -61,6 +63,7 @@ func (c *Cluster) sendToProposerSiteOnly(sender *Node, period time.Duration) {
 }
 
 func TestBatchesThatOnlyTheProposersSiteIsSentDoNotDelayTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := newTestCluster(simnet.NewGlobalTopology())
 	cluster.sendToProposerSiteOnly(cluster.Nodes[len(cluster.Nodes)-1], 40*time.Millisecond)
 	var violation error

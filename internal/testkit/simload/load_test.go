@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 func newTestCluster(topology *simnet.Topology) *Cluster {
@@ -35,6 +36,7 @@ func TestBatchWithoutACertificateCountsAsUnconfirmed(t *testing.T) {
 
 // With seed 1 some entry nodes have no link to several roots. With seed 3 a fifth of the power has none to one proposer.
 func TestBrokenPairsCostNoRoundAndLittleLatency(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range []uint64{1, 3} {
 		topology := simnet.NewLocalTopology()
 		topology.BrokenPairRate, topology.BrokenPairSeed = 0.1, seed

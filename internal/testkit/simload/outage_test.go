@@ -6,9 +6,11 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 func TestMachinesThatAreCutOffReturnAndEveryBatchIsConfirmed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: simnet.NewRegionalTopology(), ValidatorCount: 16, ValidatorsPerMachine: 2, BlockInterval: time.Second}))
 	cluster.Schedule(5*time.Second, func() { cluster.CutOff(func(node *Node) bool { return node.Endpoint.Location.Machine == 1 }) })
 	cluster.Schedule(12*time.Second, cluster.Reconnect)

@@ -6,10 +6,12 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 // Eight validators on one core have the time for about 13,400 transfers a second.
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const capacity, maxQuietLatency = 12_500, 2500 * time.Millisecond
 	for name, test := range map[string]struct {
 		factor         int
@@ -34,6 +36,7 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 
 // Four uplinks of 5 Mbit/s carry about 10,000 transfers a second.
 func TestOverloadOfTheLinksCostsOnlyTheExcess(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const capacity = 10_000
 	topology := simnet.NewLocalTopology()
 	topology.UplinkBytesPerSecond, topology.MaxUplinkDelay = 5e6/8, 50*time.Millisecond
@@ -45,6 +48,7 @@ func TestOverloadOfTheLinksCostsOnlyTheExcess(t *testing.T) {
 }
 
 func TestShortIntervalsOverLongDistancesDoNotShrinkTheBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxLatency = 750 * time.Millisecond
 	cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: simnet.NewGlobalTopology(), ValidatorCount: 12, ValidatorsPerMachine: 1, BlockInterval: 100 * time.Millisecond}))
 	report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 15_000, TransfersPerBatch: 10, WarmUp: 2 * time.Second, Duration: 4 * time.Second}))

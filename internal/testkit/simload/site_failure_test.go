@@ -6,9 +6,11 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 func TestSiteThatIsSilentlyCutOffDelaysNoBatchForLong(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const cutTime = 8 * time.Second
 	cluster := modelchain.Must(NewCluster(Options{
 		Seed: 1, Topology: simnet.NewGlobalTopology(), ValidatorCount: 32, ValidatorsPerMachine: 2, SpreadsFirms: true, BlockInterval: time.Second,

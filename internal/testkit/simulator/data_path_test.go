@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -32,6 +33,7 @@ func runWithTransfers(t *testing.T, chosen strategy) {
 }
 
 func TestFaultyRelaysDelayNoBatchAndCostNoRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, relay := range []relayStrategy{
 		{isRelaying: true, dropRate: 1}, {isRelaying: true, dropRate: 0.3}, {isRelaying: true, maxDelay: time.Second},
 		{isRelaying: true, starvedRate: 0.5}, {isRelaying: true, claimsRoots: true, dropRate: 1}, {isRelaying: true, claimsRoots: true, starvedRate: 0.5},
@@ -41,6 +43,7 @@ func TestFaultyRelaysDelayNoBatchAndCostNoRound(t *testing.T) {
 }
 
 func TestCensoredBatchCommitsInTheNextHonestBlock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, censorshipRate := range []float64{0.3, 1} {
 		runWithTransfers(t, strategy{relay: relayStrategy{isRelaying: true}, censorshipRate: censorshipRate})
 	}
@@ -48,5 +51,6 @@ func TestCensoredBatchCommitsInTheNextHonestBlock(t *testing.T) {
 
 // A faulty entry node shows a batch to a few validators while 30% abstains, at each honest proposer's turn.
 func TestBatchShownToAFewValidatorsCostsNoHonestRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithTransfers(t, strategy{relay: relayStrategy{isRelaying: true}, partialBatchRate: 1, abstainsForOthers: true, timesOutEarly: true})
 }

@@ -11,12 +11,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 var groupedSeedCount = flag.Uint64("simulator.grouped-seeds", 40, "number of seeds of TestRandomFaultsBreakNoPromiseWithVoteGroups")
 
 func TestRandomFaultsBreakNoPromiseWithVoteGroups(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range *groupedSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

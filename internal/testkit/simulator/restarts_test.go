@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -219,10 +220,12 @@ func crashAtEveryStep(t *testing.T, arm func(target *node, step int)) {
 }
 
 func TestPowerLossAtEveryWriteKeepsPositionAndCertificateTogether(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	crashAtEveryStep(t, func(target *node, step int) { target.disk.CrashAtWrite(step) })
 }
 
 func TestPowerLossAfterEverySendCausesNoConflictingSignature(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	crashAtEveryStep(t, func(target *node, step int) { target.sendsUntilPowerLoss = step })
 }
 

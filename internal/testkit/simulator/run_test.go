@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 var seedCount = flag.Uint64("simulator.seeds", 300, "number of seeds of TestRandomFaultsBreakNoPromise")
@@ -39,6 +41,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestRandomFaultsBreakNoRuleOfSettlement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	summary := RunSeeds(t.Context(), FirstSettlementSeed, *seedCount/10, runtime.GOMAXPROCS(0), nil)
 	var text strings.Builder
 	if err := summary.WriteText(&text); err != nil || len(summary.Failures) > 0 {
@@ -54,6 +57,7 @@ func TestRandomFaultsBreakNoRuleOfSettlement(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(20) {
 		var trace bytes.Buffer
 		first, second := Run(seed, nil), Run(seed, &trace)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,6 +39,7 @@ func TestWastedTurnDemotesAgainAfterASchedulingDelay(t *testing.T) {
 
 // Voters cannot tell a proposer that waits for a processor from one that withholds its block.
 func TestSlowProposerLosesOnlyItsTurnsAndOnlyBeyondTheTimelyBound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for lateness, isDemotionExpected := range map[time.Duration]bool{230 * time.Millisecond: false, 450 * time.Millisecond: true} {
 		runScriptWithSeed(t, 0, func(config *clusterConfig) {
 			config.powers, config.diskAuditRate = slices.Repeat([]types.Power{1}, 7), 0

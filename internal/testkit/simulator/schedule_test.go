@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -102,6 +103,7 @@ func TestDistantValidatorsKeepTheirTurnsWithShortBlocks(t *testing.T) {
 // A proposer is rarely a confirm collector in a set of this size, so it depends on the announcements. After the
 // byzantine validator's early block, the next one is cut before a distant announcement can arrive.
 func TestHonestProposersDoNotReportDistantValidators(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, intervalMs := range []uint64{100, 1000} {
 		configure := func(config *clusterConfig) {
 			config.powers, config.byzantine, config.diskAuditRate = slices.Repeat([]types.Power{1}, 20), []int{19}, 0

@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -33,6 +34,7 @@ func recreateRecord(member *node) {
 }
 
 func TestPowerLossOfAllNodesAtAnyWriteLeavesNoMarkAboveItsRecordAndResumes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for diskIndex := range 2 {
 		for writeCount := 1; writeCount <= 16; writeCount++ {
 			runScriptWithSeed(t, uint64(writeCount), nil, func(s *script) {
@@ -227,6 +229,7 @@ func TestRestoredQuorumWithAClockBeforeItsTipWaitsForLatePeers(t *testing.T) {
 }
 
 func TestRestoredQuorumOfAnOldSetSignsNothingBelowAProvenHeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, restoredCount := range []int{1, 4} {
 		runOldBackupScript(t, restoredCount, func(s *script, restored []*node) {
 			for _, member := range restored {
@@ -299,6 +302,7 @@ func TestValidatorWhosePowerRoseWhileItWasDownResumesWithAnyQuorum(t *testing.T)
 }
 
 func TestRestoredQuorumOfAnOldSetSignsNothingWhileItIsCutOff(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, restoredCount := range []int{1, 4} {
 		runRestoreScript(t, restoredCount, (*node).restoreData, func(s *script, restored []*node) {
 			s.runFor(time.Minute)

@@ -9,11 +9,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // TestRandomFaultsWithChunkedAndRestartSnapshots covers what the small states and blocks of Run never reach.
 func TestRandomFaultsWithChunkedAndRestartSnapshots(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	startCounts := map[store.SnapshotKind]int{
 		store.RestartSnapshot: 0, store.RestartSnapshot + vfs.TemporarySuffix: 0, store.RegularSnapshot + vfs.TemporarySuffix: 0,
 	}

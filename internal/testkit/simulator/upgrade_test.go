@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -57,6 +58,7 @@ func (c *cluster) storeStoppedChain(stopHeight types.Height) {
 }
 
 func TestRandomFaultsAcrossTheUpgradeToProtocol4(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range *seedCount / 6 {
 		scheduler := simnet.NewScheduler(seed)
 		config, stopHeight := drawConfig(scheduler), types.Height(3+seed%6)

@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -32,6 +33,7 @@ func TestCatchUpDoesNotWaitForAWithheldCertificate(t *testing.T) {
 // A faulty proposer commits its block without the next proposer, which must obtain it before the others time out.
 // Otherwise each faulty block removes an honest turn, and the faulty share of the blocks exceeds its bound.
 func TestWithheldParentCostsTheNextProposerNoRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, intervalMs := range []uint64{200, 1000} {
 		for _, blockTime := range []blockTimeChoice{earliestBlockTime, latestBlockTime} {
 			for variant := range 4 {
@@ -62,6 +64,7 @@ func runWithheldParents(t *testing.T, intervalMs uint64, delay time.Duration, ch
 // A faulty proposer gives a third of the power the manifest of its block, but not the slice. Those validators must
 // catch up before honest firms report them, and before their own turns.
 func TestWithheldSliceGetsNoHonestValidatorPassedOver(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, intervalMs := range []uint64{200, 500, 1000} {
 		for timing := range proposalTimingCount {
 			runWithheldParents(t, intervalMs, maxTimelyDelay, strategy{

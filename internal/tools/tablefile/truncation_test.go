@@ -8,6 +8,7 @@ import (
 	"testing/iotest"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -33,6 +34,7 @@ func TestFileThatEndsInsideARowIsRefused(t *testing.T) {
 }
 
 func TestNoTruncationChangesAPayment(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cells := [][]string{
 		{"debit_account", "credit_account", "amount", "asset", "reference", "group", "offset_ms", "memo"},
 		{"101", "201", "1250.55", "USDC", "INV-1005", "", "100", "rent"},

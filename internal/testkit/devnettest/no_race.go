@@ -1,5 +1,0 @@
-//go:build !race
-
-package devnettest
-
-var buildFlags []string
