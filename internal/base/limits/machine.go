@@ -26,6 +26,9 @@ type Machine struct{ CoreCount int }
 // serial stages and the votes. A second job lets a small one pass a large one, even on one core.
 func (m Machine) GetJobCount() int { return max(m.CoreCount-1, 2) }
 
+// GetJobCoreCount returns the number of cores that the jobs of all stages may fill. The others execute, relay, index and serve clients.
+func (m Machine) GetJobCoreCount() int { return max(m.CoreCount/2, 1) }
+
 // GetBufferUnit returns the bytes of the largest block that the chain allows and the machine can sustain. So a higher
 // maxBlockBytes does not let peers fill the memory of a small machine.
 func (m Machine) GetBufferUnit(maxBlockBytes uint64) int {

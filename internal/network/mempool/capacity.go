@@ -48,6 +48,8 @@ type capacityMeter struct {
 	updateTime  time.Duration
 	// busyTime is that since the last commit, and lastBusyTime that of the height before.
 	busyTime, lastBusyTime time.Duration
+	// jobTime and serialTime sum the durations of the jobs, which run in parallel, and of the executions since the last commit.
+	jobTime, serialTime time.Duration
 	// fixedSecondsSum is the part of secondsSum that is not attributed to costSum.
 	costSum, secondsSum, fixedSecondsSum float64
 }
@@ -60,14 +62,22 @@ func (c *capacityMeter) addActivity(now time.Duration, delta int) {
 	c.activeCount, c.updateTime = c.activeCount+delta, now
 }
 
-func (c *capacityMeter) addBlock(now time.Duration, cost types.Work, interval time.Duration) {
+// getLoadTime returns the busy time since the last commit, or less if its jobs have left cores idle that a fuller block would use.
+func (c *capacityMeter) getLoadTime(machine limits.Machine) time.Duration {
+	if coreCount := machine.GetJobCoreCount(); coreCount > 1 {
+		return min(c.busyTime, c.serialTime+c.jobTime/time.Duration(coreCount))
+	}
+	return c.busyTime
+}
+
+func (c *capacityMeter) addBlock(now time.Duration, cost types.Work, interval time.Duration, machine limits.Machine) {
 	c.addActivity(now, 0)
 	// The fixed part falls to 0 at targetUtilization, where the budget binds.
-	seconds := c.busyTime.Seconds()
+	seconds := c.getLoadTime(machine).Seconds()
 	fixedSeconds := (targetUtilization*getPeriod(interval) - seconds) * fixedUtilization / (targetUtilization - fixedUtilization)
 	c.fixedSecondsSum = sampleDecay*c.fixedSecondsSum + min(max(fixedSeconds, 0), (1-minTimeWeight)*seconds)
-	c.lastBusyTime = c.busyTime
-	c.costSum, c.secondsSum, c.busyTime = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+c.busyTime.Seconds(), 0
+	c.costSum, c.secondsSum = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+seconds
+	c.lastBusyTime, c.busyTime, c.jobTime, c.serialTime = c.busyTime, 0, 0, 0
 }
 
 // getPeriod returns the seconds that a height offers for checks.
@@ -111,6 +121,14 @@ func (m *Mempool) HandleChecking(isChecking bool) {
 	} else {
 		m.meter.addActivity(m.getNow(), -1)
 	}
+}
+
+// HandleCheckTimes reports that slices have taken jobTime in background jobs, and serialTime in their execution.
+func (m *Mempool) HandleCheckTimes(jobTime, serialTime time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.meter.jobTime += jobTime
+	m.meter.serialTime += serialTime
 }
 
 // HandleDataWait reports that a proposed block has lacked parts for duration, so that slow links shrink the budget too.

@@ -166,7 +166,7 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 			cost += getCost(bundle, &m.view.Parameters)
 		}
 	}
-	m.meter.addBlock(m.getNow(), cost, m.view.Parameters.GetBlockInterval())
+	m.meter.addBlock(m.getNow(), cost, m.view.Parameters.GetBlockInterval(), m.config.Machine)
 	if m.lag.addCommit(m.getNow(), m.meter.lastBusyTime); m.lag.isLagging() {
 		m.config.Overlay.ReportLag()
 	}

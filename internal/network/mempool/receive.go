@@ -170,13 +170,15 @@ func (m *Mempool) startJob(items []*item, done func()) {
 		}
 	}
 	m.inbox.jobCount++
-	m.meter.addActivity(m.getNow(), 1)
+	startTime := m.getNow()
+	m.meter.addActivity(startTime, 1)
 	maxCheckedHeight := m.view.GetHeight() - 1 + maxHeightsAhead
 	m.config.Loop.RunInBackground(func() { m.verifyBundles(unknown, maxCheckedHeight, verdicts) }, func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.inbox.jobCount--
 		m.meter.addActivity(m.getNow(), -1)
+		m.meter.jobTime += m.getNow() - startTime
 		if m.admitItems(items, verdicts); done != nil {
 			done()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -123,10 +124,36 @@ func TestBudgetFollowsTheMeasuredCheckTime(t *testing.T) {
 			node.meter.addActivity(now, 1)
 			now += step.checkTime
 			node.meter.addActivity(now, -1)
-			node.meter.addBlock(now, step.cost, time.Second)
+			node.meter.addBlock(now, step.cost, time.Second, limits.Machine{})
 		}
 		if budget := node.getBudget(); budget < step.expected*9/10 || budget > step.expected*11/10 {
 			t.Errorf("the budget after %+v is %d", step, budget)
+		}
+	}
+}
+
+func TestBudgetCountsTheCoresThatJobsLeaveIdle(t *testing.T) {
+	const cost, busyTime = 900_000, 900 * time.Millisecond
+	parameters := &types.Parameters{MaxBlockWork: 10 * cost}
+	for _, test := range []struct {
+		coreCount           int
+		jobTime, serialTime time.Duration
+		expected            types.Work
+	}{
+		{coreCount: 3, jobTime: busyTime / 10, expected: cost},
+		{coreCount: 6, jobTime: 5 * busyTime, expected: cost},
+		{coreCount: 6, serialTime: busyTime, expected: cost},
+		{coreCount: 6, jobTime: 3 * busyTime / 4, serialTime: busyTime / 4, expected: 3.25 * cost}, // Over a third of the 450 ms count as fixed.
+	} {
+		meter, machine := new(capacityMeter), limits.Machine{CoreCount: test.coreCount}
+		for now := time.Duration(0); now < 20*time.Second; now += time.Second {
+			meter.addActivity(now, 1)
+			meter.addActivity(now+busyTime, -1)
+			meter.jobTime, meter.serialTime = test.jobTime, test.serialTime
+			meter.addBlock(now+busyTime, cost, time.Second, machine)
+		}
+		if budget := meter.getBudget(parameters, machine); budget < test.expected*95/100 || budget > test.expected*105/100 {
+			t.Errorf("the budget after %+v is %d", test, budget)
 		}
 	}
 }

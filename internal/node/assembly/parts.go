@@ -87,7 +87,9 @@ func (a *Assembler) extendRun(work *heightWork, target *run, hash types.Hash) bo
 		return false
 	}
 	if target.err = entry.err; target.err == nil {
+		startTime := a.config.Loop.GetMonotonicTime()
 		target.err = target.execution.AddPreparedSlice(entry.prepared)
+		a.config.Mempool.HandleCheckTimes(0, a.config.Loop.GetMonotonicTime()-startTime)
 	}
 	if target.err == nil {
 		target.slices = append(target.slices, entry.slice)

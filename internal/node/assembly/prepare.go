@@ -35,9 +35,11 @@ func (a *Assembler) startJobs(work *heightWork) {
 		}
 		queuedBytes -= byteCount
 		a.setChecking(true)
+		startTime := a.config.Loop.GetMonotonicTime()
 		a.config.Loop.RunInBackground(func() {
 			a.decodeSlices(work.view, entries)
 			a.verifySlices(entries)
+			a.config.Mempool.HandleCheckTimes(a.config.Loop.GetMonotonicTime()-startTime, 0)
 		}, func() {
 			a.jobCount--
 			for _, entry := range entries {
