@@ -137,7 +137,8 @@ func (a *ifmaAccumulator) getPoints(points []projectivePoint) {
 
 // setElementFromLimbs takes limbs of radix 2^51 below 2^63, and overwrites them.
 func setElementFromLimbs(element *field.Element, limbs *[5]uint64) {
-	var carry uint64
+	carry := 19 * (limbs[4] >> limbBits) // This leaves an overflow only for a few values.
+	limbs[4] &= limbMask
 	for index := range limbs {
 		carry += limbs[index]
 		limbs[index], carry = carry&limbMask, carry>>limbBits
@@ -152,5 +153,7 @@ func setElement(element *field.Element, words [4]uint64, overflow uint64) {
 		binary.LittleEndian.PutUint64(encoded[8*index:], word)
 	}
 	_, _ = element.SetBytes(encoded[:]) // It ignores the top bit, and fails only for another length.
-	element.Add(element, new(field.Element).Mult32(one, uint32(19*overflow)))
+	if overflow != 0 {
+		element.Add(element, new(field.Element).Mult32(one, uint32(19*overflow)))
+	}
 }

@@ -1,9 +1,6 @@
 package ed25519table
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "math/bits"
 
 const (
 	laneCount     = 8
@@ -12,9 +9,6 @@ const (
 	// prefetchDistance is the number of steps by which the assembly loads entries ahead.
 	prefetchDistance = 4
 )
-
-// groupOrder is L, from the lowest word.
-var groupOrder = [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 
 // step selects the entry that each lane adds, or subtracts if its bit of negatedLanes is set.
 type step struct {
@@ -25,14 +19,14 @@ type step struct {
 // schedule has the steps of each plane, from the highest. The assembly only prefetches those after stepCount.
 type schedule [stepCount + prefetchDistance]step
 
-// recodeScalar returns the digits of scalar, which is below L, or of scalar + L if it is even. Byte j of word i holds
+// recodeScalar returns the digits of value, which is below L, or of value + L if it is even. Byte j of word i holds
 // the digits 8i to 8i+7 of plane j, and a bit of 1 means +1.
-func recodeScalar(scalar *[32]byte) (digits [4]uint64) {
+func recodeScalar(value *scalar) (digits [4]uint64) {
 	var words [5]uint64
 	var carry uint64
-	evenMask := uint64(scalar[0]&1) - 1
+	evenMask := value[0]&1 - 1
 	for index := range digits {
-		words[index], carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*index:]), groupOrder[index]&evenMask, carry)
+		words[index], carry = bits.Add64(value[index], groupOrder[index]&evenMask, carry)
 	}
 	words[4] = 1 // The sum of (2*b[i] - 1) * 2^i is an odd value v for b = (v + 2^256 - 1) / 2.
 	for index := range digits {
@@ -51,26 +45,41 @@ func exchangeBits(word, mask uint64, distance uint) uint64 {
 	return word ^ difference ^ difference<<distance
 }
 
-// setLane makes lane sum to [response]B - [challenge]A, apart from a point of small order. Its bits of negatedLanes are 0.
-func (s *schedule) setLane(lane int, table *Table, response, challenge *[32]byte) {
-	keyDigits, baseDigits := recodeScalar(challenge), recodeScalar(response)
-	keyEntries := (*[keyEntryCount]entry)(table.keyEntries)
-	baseEntries := (*[baseEntryCount]entry)(table.baseEntries)
-	lane &= laneCount - 1
-	for plane := range planeCount {
-		steps, shift := s[(planeCount-1-plane)*stepsPerPlane:][:stepsPerPlane], 8*plane
+// setLanes makes lane i sum to [responses[i]]B - [challenges[i]]A of the key of tables[i], apart from a point of small order.
+func (s *schedule) setLanes(tables []*Table, responses, challenges *[laneCount]scalar) {
+	// Byte j of an element becomes negatedLanes of that step of plane j.
+	var negatedLanes [stepsPerPlane]uint64
+	for lane, table := range tables {
+		lane &= laneCount - 1
+		keyDigits, baseDigits := recodeScalar(&challenges[lane]), recodeScalar(&responses[lane])
+		keyEntries, baseEntries := (*[keyEntryCount]entry)(table.keyEntries), (*[baseEntryCount]entry)(table.baseEntries)
 		for comb := range keyCombCount {
-			index, sign := splitDigits(keyDigits[comb]>>shift&0xff, keyToothCount)
-			steps[comb].entries[lane] = &keyEntries[comb<<(keyToothCount-1)|index]
-			steps[comb].negatedLanes |= sign << lane
+			signs := getSigns(keyDigits[comb])
+			negatedLanes[comb] |= signs << lane
+			indexes, entries := keyDigits[comb]^signs*0xff, (*[1 << (keyToothCount - 1)]entry)(keyEntries[comb<<(keyToothCount-1):])
+			for index := stepCount - stepsPerPlane + comb; index >= 0; index, indexes = index-stepsPerPlane, indexes>>8 {
+				s[index].entries[lane] = &entries[indexes&0x7f]
+			}
 		}
 		for comb := range baseCombCount {
-			index, sign := splitDigits(baseDigits[2*comb]>>shift&0xff|baseDigits[2*comb+1]>>shift&0xff<<8, baseToothCount)
-			steps[keyCombCount+comb].entries[lane] = &baseEntries[comb<<(baseToothCount-1)|index]
-			steps[keyCombCount+comb].negatedLanes |= sign << lane
+			signs := getSigns(baseDigits[2*comb+1])
+			negatedLanes[keyCombCount+comb] |= signs << lane
+			low, high := baseDigits[2*comb]^signs*0xff, baseDigits[2*comb+1]^signs*0xff
+			entries := (*[1 << (baseToothCount - 1)]entry)(baseEntries[comb<<(baseToothCount-1):])
+			for index := stepCount - baseCombCount + comb; index >= 0; index, low, high = index-stepsPerPlane, low>>8, high>>8 {
+				s[index].entries[lane] = &entries[high&0x7f<<8|low&0xff]
+			}
+		}
+	}
+	for offset, lanes := range negatedLanes {
+		for index := stepCount - stepsPerPlane + offset; index >= 0; index, lanes = index-stepsPerPlane, lanes>>8 {
+			s[index].negatedLanes = lanes & 0xff
 		}
 	}
 }
+
+// getSigns returns 1 in each byte of digits whose last tooth is -1. The entry of the opposite digits is then subtracted.
+func getSigns(digits uint64) uint64 { return ^digits >> 7 & 0x0101010101010101 }
 
 // fillIdleLanes gives the lanes from first to end-1 the entries of lane 0, since the assembly reads them.
 func (s *schedule) fillIdleLanes(first, end int) {
@@ -79,12 +88,6 @@ func (s *schedule) fillIdleLanes(first, end int) {
 			s[index].entries[lane] = s[index].entries[0]
 		}
 	}
-}
-
-// splitDigits returns the index of the entry for toothCount digits, and a sign of 1 if that entry must be subtracted.
-func splitDigits(digits uint64, toothCount uint) (index int, sign uint64) {
-	sign = digits>>(toothCount-1) ^ 1
-	return int((digits ^ -sign) & (1<<(toothCount-1) - 1)), sign
 }
 
 // accumulator is a point in extended coordinates for each of its lanes.

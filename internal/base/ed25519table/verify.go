@@ -1,8 +1,6 @@
 package ed25519table
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"sync"
 
 	"filippo.io/edwards25519"
@@ -120,26 +118,15 @@ func (w *workspace) computePoints(checks []Check) {
 }
 
 func (w *workspace) setSchedule(checks []Check, digests [][64]byte) {
-	for index := range w.schedule {
-		w.schedule[index].negatedLanes = 0
-	}
+	var tables [laneCount]*Table
+	var responses, challenges [laneCount]scalar
 	for lane := range checks {
 		check := &checks[lane]
-		var challenge edwards25519.Scalar
-		_, _ = challenge.SetUniformBytes(digests[lane][:]) // It fails only for another length.
-		response := (*[32]byte)(check.Signature[32:])
+		tables[lane], responses[lane], challenges[lane] = check.Table, decodeScalar((*[32]byte)(check.Signature[32:])), reduceDigest(&digests[lane])
 		// Whatever an unreduced response selects is an entry, so its sum is a point too.
-		check.IsValid = isBelowGroupOrder(response)
-		w.schedule.setLane(lane, check.Table, response, (*[32]byte)(challenge.Bytes()))
+		check.IsValid = responses[lane].isBelowGroupOrder()
 	}
-}
-
-func isBelowGroupOrder(scalar *[32]byte) bool {
-	var borrow uint64
-	for index, word := range groupOrder {
-		_, borrow = bits.Sub64(binary.LittleEndian.Uint64(scalar[8*index:]), word, borrow)
-	}
-	return borrow == 1
+	w.schedule.setLanes(tables[:len(checks)], &responses, &challenges)
 }
 
 // compareCommitments clears IsValid unless R decodes to the computed point plus one of the 8 points of small order. That is

@@ -165,7 +165,7 @@ func TestEveryPathSumsExtremeScalars(t *testing.T) {
 			scalars = append(scalars, encodeInteger(scalar.Mod(scalar, order)))
 		}
 	}
-	if !isBelowGroupOrder(&scalars[1]) || isBelowGroupOrder(new(encodeInteger(order))) {
+	if !new(decodeScalar(&scalars[1])).isBelowGroupOrder() || new(decodeScalar(new(encodeInteger(order)))).isBelowGroupOrder() {
 		t.Error("the limit of a response is not L")
 	}
 	table := newSigner(1, 0).table
@@ -175,9 +175,11 @@ func TestEveryPathSumsExtremeScalars(t *testing.T) {
 			x, y, z, _ := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(must(new(edwards25519.Scalar).SetCanonicalBytes(challenge[:])),
 				negatedKey, must(new(edwards25519.Scalar).SetCanonicalBytes(response[:]))).ExtendedCoordinates()
 			var steps schedule
+			var responses, challenges [laneCount]scalar
 			for lane := range laneCount {
-				steps.setLane(lane, table, &response, &challenge)
+				responses[lane], challenges[lane] = decodeScalar(&response), decodeScalar(&challenge)
 			}
+			steps.setLanes(slices.Repeat([]*Table{table}, laneCount), &responses, &challenges)
 			for _, sum := range listAccumulators() {
 				points := []projectivePoint{{}, {*x, *y, *z}}
 				steps.sumEntries(sum, 0, points[:1])
