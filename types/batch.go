@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -127,7 +128,12 @@ func (b *BatchBody) IsInWindow(height Height, referenceWindow uint64) bool {
 
 // GetBatchSigningBytes returns the message that each signer of the batch with id signs.
 func GetBatchSigningBytes(chainID, id Hash) []byte {
-	return append(NewSigningBytes("zuvaro/batch/v1", chainID), id[:]...)
+	return appendBatchSigningBytes(nil, &chainID, &id)
+}
+
+func appendBatchSigningBytes(buffer []byte, chainID, id *Hash) []byte {
+	const tag = "zuvaro/batch/v1"
+	return append(appendSigningPrefix(slices.Grow(buffer, len(tag)+1+2*len(id)), tag, chainID), id[:]...)
 }
 
 // Sign signs the body with keys, which are in the order of Signers.
@@ -215,10 +221,18 @@ func (b *BatchBody) readPrefix(reader *codec.Reader) {
 	}
 }
 
-// readFields reports whether Transfer.readCommonRow has read every row.
+// allocateElements returns count zero elements. It uses the capacity of reserved, which is unused, if that is exactly count.
+func allocateElements[T any](reserved []T, count int) []T {
+	if count == cap(reserved) {
+		return reserved[:count]
+	}
+	return make([]T, count)
+}
+
+// readFields reports whether Transfer.readCommonRow has read every row. Signers and Transfers are empty, and may have capacity.
 func (b *BatchBody) readFields(reader *codec.Reader) (hasOnlyCommonRows bool) {
 	b.readPrefix(reader)
-	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
+	b.Signers = allocateElements(b.Signers, reader.ReadCount(MaxBatchSigners, signerSize))
 	for index := range b.Signers {
 		b.Signers[index].Firm = FirmID(reader.ReadUint16())
 		reader.ReadInto(b.Signers[index].Key[:])
@@ -236,7 +250,7 @@ func (b *BatchBody) readFields(reader *codec.Reader) (hasOnlyCommonRows bool) {
 		hasOnlyCommonRows = b.readTransfers(reader, MaxGroupTransfers)
 		b.readRowSigners(reader)
 	case ActionBatch:
-		b.ActionReference, b.Action = reader.ReadString(MaxReferenceLength), reader.ReadBytes(MaxActionBytes)
+		b.Transfers, b.ActionReference, b.Action = nil, reader.ReadString(MaxReferenceLength), reader.ReadBytes(MaxActionBytes)
 		if err := ValidateReference(b.ActionReference); err != nil {
 			reader.Fail("%w", err)
 		}
@@ -247,7 +261,7 @@ func (b *BatchBody) readFields(reader *codec.Reader) (hasOnlyCommonRows bool) {
 }
 
 func (b *BatchBody) readTransfers(reader *codec.Reader, maxCount int) (hasOnlyCommonRows bool) {
-	b.Transfers = make([]Transfer, reader.ReadCount(maxCount, minTransferSize))
+	b.Transfers = allocateElements(b.Transfers, reader.ReadCount(maxCount, minTransferSize))
 	if hasOnlyCommonRows = true; len(b.Transfers) == 0 {
 		reader.Fail("batch has no transfer")
 	}
@@ -303,33 +317,43 @@ func (b *Batch) getSuffix() []byte {
 	return b.Bytes[len(b.GetSignedBytes())-len(b.Signers)*signatureSize:]
 }
 
-// AppendOwnSignatureChecks appends the checks of the signatures and of any attestations that the batch carries.
-func (b *Batch) AppendOwnSignatureChecks(checks []crypto.Ed25519Check, chainID Hash) []crypto.Ed25519Check {
-	message := GetBatchSigningBytes(chainID, b.ID)
-	for index, signer := range b.Signers {
-		checks = append(checks, crypto.Ed25519Check{Key: signer.Key, Message: message, Signature: b.GetSignature(index)})
+// addOwnChecks adds the checks of the signatures and of any attestations that the batch carries.
+func (b *Batch) addOwnChecks(list *checkList, chainID Hash) {
+	start := len(list.messages)
+	list.messages = appendBatchSigningBytes(list.messages, &chainID, &b.ID)
+	for index := range b.Signers {
+		list.checks = append(list.checks, crypto.Ed25519Check{Key: b.Signers[index].Key, Message: list.messages[start:], Signature: b.GetSignature(index)})
 	}
-	return appendAttestationChecks(checks, chainID, b.ID, b.Attestations)
+	list.checks = appendAttestationChecks(list.checks, chainID, b.ID, b.Attestations)
 }
 
 // Signed is a batch, or a bundle without its batches.
 type Signed interface {
-	GetDigest() Hash
-	AppendOwnSignatureChecks(checks []crypto.Ed25519Check, chainID Hash) []crypto.Ed25519Check
+	addOwnChecks(list *checkList, chainID Hash)
 }
+
+// checkList is the scratch space of VerifySignatures. The checks of batches alias messages, and owners has the item of each check.
+type checkList struct {
+	checks   []crypto.Ed25519Check
+	messages []byte
+	owners   []int
+}
+
+var idleCheckLists = sync.Pool{New: func() any { return new(checkList) }}
 
 // VerifySignatures checks the own signatures of all items together. It returns nil if all are valid, and otherwise the
 // ascending indexes of the items with an invalid one.
 func VerifySignatures[T Signed](chainID Hash, items []T) (invalidIndexes []int) {
-	checks := make([]crypto.Ed25519Check, 0, len(items))
-	owners := make([]int, 0, len(items))
+	list := idleCheckLists.Get().(*checkList)
+	defer idleCheckLists.Put(list)
+	list.checks, list.messages, list.owners = list.checks[:0], list.messages[:0], list.owners[:0]
 	for index, item := range items {
-		for checks = item.AppendOwnSignatureChecks(checks, chainID); len(owners) < len(checks); {
-			owners = append(owners, index)
+		for item.addOwnChecks(list, chainID); len(list.owners) < len(list.checks); {
+			list.owners = append(list.owners, index)
 		}
 	}
-	for _, checkIndex := range crypto.VerifyEd25519Batch(checks) {
-		invalidIndexes = append(invalidIndexes, owners[checkIndex])
+	for _, checkIndex := range crypto.VerifyEd25519Batch(list.checks) {
+		invalidIndexes = append(invalidIndexes, list.owners[checkIndex])
 	}
 	return slices.Compact(invalidIndexes)
 }

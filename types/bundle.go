@@ -106,8 +106,11 @@ func (e *EncodedBundle) Decode() (*Bundle, error) {
 	}
 	bundle := &Bundle{Bytes: data, EntryNode: ReadPublicKey(reader), ID: e.id, digest: e.digest}
 	bundle.Batches = make([]*Batch, reader.ReadCount(MaxBundleBatches, MinBatchBytes))
+	// With one row a signature, three allocations for each batch would be most of the decoding.
+	batches, signers, rows := make([]Batch, len(bundle.Batches)), make([]Signer, len(bundle.Batches)), make([]Transfer, len(bundle.Batches))
 	for index := 0; index < len(bundle.Batches) && reader.GetError() == nil; index++ {
-		bundle.Batches[index] = new(Batch)
+		bundle.Batches[index] = &batches[index]
+		batches[index].Signers, batches[index].Transfers = signers[index:][:0:1], rows[index:][:0:1]
 		if err := bundle.Batches[index].decodeWithoutID(reader.ReadBytes(MaxBatchBytes)); err != nil {
 			reader.Fail("batch %d: %w", index, err)
 		}
@@ -150,11 +153,10 @@ func (b *Bundle) validate() error {
 		return fmt.Errorf("bundle has %d batches, %d attestations, %d bytes and work %d, the limits are %d, %d, %d and %d",
 			len(b.Batches), len(b.Attestations), len(b.Bytes), b.GetWork(), MaxBundleBatches, MaxBatchAttestations, MaxBundleBytes, MaxBundleWork)
 	}
-	ids := make(map[Hash]struct{}, len(b.Batches))
+	repeatIndex := findRepeatedBatch(b.Batches)
 	for index, batch := range b.Batches {
-		ids[batch.ID] = struct{}{}
 		switch {
-		case len(ids) <= index:
+		case index == repeatIndex:
 			return fmt.Errorf("batch %d of the bundle repeats an earlier one", index)
 		case len(batch.Attestations) > 0:
 			return fmt.Errorf("batch %d of the bundle has attestations of its own", index)
@@ -163,6 +165,23 @@ func (b *Bundle) validate() error {
 		}
 	}
 	return nil
+}
+
+// findRepeatedBatch returns the index of the first batch with the id of an earlier one, or -1.
+func findRepeatedBatch(batches []*Batch) int {
+	prefixes := make([]uint64, 0, 64)
+	for _, batch := range batches {
+		prefixes = append(prefixes, binary.LittleEndian.Uint64(batch.ID[:]))
+	}
+	if slices.Sort(prefixes); len(slices.Compact(prefixes)) == len(batches) {
+		return -1
+	}
+	ids := make(map[Hash]struct{}, len(batches))
+	return slices.IndexFunc(batches, func(batch *Batch) bool {
+		_, isRepeated := ids[batch.ID]
+		ids[batch.ID] = struct{}{}
+		return isRepeated
+	})
 }
 
 // GetFirm returns the firm of the first signer.
@@ -182,16 +201,16 @@ func (b *Bundle) GetDigest() Hash {
 	return b.digest
 }
 
-// AppendOwnSignatureChecks appends the checks of the entry node's signature and of the attestations, and none of the batches.
+// addOwnChecks adds the checks of the entry node's signature and of the attestations, and none of the batches.
 // A legacy bundle has none of its own.
-func (b *Bundle) AppendOwnSignatureChecks(checks []crypto.Ed25519Check, chainID Hash) []crypto.Ed25519Check {
+func (b *Bundle) addOwnChecks(list *checkList, chainID Hash) {
 	if b.IsLegacy() {
-		return checks
+		return
 	}
 	signatureOffset := len(b.suffix) - signatureSize
-	checks = append(checks, crypto.Ed25519Check{
+	list.checks = append(list.checks, crypto.Ed25519Check{
 		Key: b.EntryNode, Message: getBundleSigningBytes(chainID, b.ID, b.suffix[:signatureOffset]),
 		Signature: crypto.Ed25519Signature(b.suffix[signatureOffset:]),
 	})
-	return appendAttestationChecks(checks, chainID, b.ID, b.Attestations)
+	list.checks = appendAttestationChecks(list.checks, chainID, b.ID, b.Attestations)
 }

@@ -2,6 +2,8 @@ package types
 
 import (
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -41,34 +43,53 @@ func (e *EncodedBundle) DropDecoded() {
 
 // HashBundles hashes the batches of all elements of encoded together. The results alias those elements.
 func HashBundles(encoded [][]byte) []EncodedBundle {
-	bundles, suffixes := make([]EncodedBundle, len(encoded)), make([][]byte, len(encoded))
-	var batches batchParts
-	batchCounts := make([]int, len(encoded))
-	for index, data := range encoded {
-		batchCounts[index], suffixes[index] = batches.addBundle(data)
+	bundles, batches := make([]EncodedBundle, len(encoded)), idleBatchParts.Get().(*batchParts)
+	defer batches.release()
+	for _, data := range encoded {
+		count, suffix := batches.addBundle(data)
+		batches.counts, batches.suffixes = append(batches.counts, count), append(batches.suffixes, suffix)
 	}
-	ids := make([]Hash, len(batches.bodies))
+	ids, signatureLists := make([]Hash, len(batches.bodies)), batches.signatures
 	crypto.HashMessages(ids, batches.bodies)
-	var content []byte
 	for index, data := range encoded {
-		bundle, count := &bundles[index], batchCounts[index]
+		bundle, count := &bundles[index], batches.counts[index]
 		if bundle.Bytes = data; count == 0 {
 			bundle.digest = hashOpaqueBundle(data)
 			continue
 		}
-		content = appendContentPrefix(content[:0], crypto.Ed25519PublicKey(data[1:]), count)
-		for offset, signatures := range batches.signatures[:count] {
+		content := appendContentPrefix(batches.content[:0], crypto.Ed25519PublicKey(data[1:]), count)
+		for offset, signatures := range signatureLists[:count] {
 			content = appendContentBatch(content, &ids[offset], signatures)
 		}
 		bundle.id, bundle.batchIDs = crypto.HashBytes(content), ids[:count:count]
-		bundle.digest = hashWithSuffix(bundle.id, suffixes[index])
-		ids, batches.signatures = ids[count:], batches.signatures[count:]
+		bundle.digest = hashWithSuffix(bundle.id, batches.suffixes[index])
+		ids, signatureLists, batches.content = ids[count:], signatureLists[count:], content
 	}
 	return bundles
 }
 
-// batchParts holds encoded batches, each divided before its signatures.
-type batchParts struct{ bodies, signatures [][]byte }
+// batchParts is the scratch space of HashBundles.
+type batchParts struct {
+	// bodies and signatures hold encoded batches, each divided before its signatures.
+	bodies, signatures [][]byte
+	// counts and suffixes hold the results of addBundle.
+	counts   []int
+	suffixes [][]byte
+	content  []byte
+}
+
+var idleBatchParts = sync.Pool{New: func() any { return new(batchParts) }}
+
+func (p *batchParts) release() {
+	p.truncateBatches(0)
+	p.counts, p.suffixes = p.counts[:0], slices.Delete(p.suffixes, 0, len(p.suffixes))
+	idleBatchParts.Put(p)
+}
+
+// truncateBatches keeps the first count batches, and no reference to the others.
+func (p *batchParts) truncateBatches(count int) {
+	p.bodies, p.signatures = slices.Delete(p.bodies, count, len(p.bodies)), slices.Delete(p.signatures, count, len(p.signatures))
+}
 
 // addBundle adds the batches of data, and returns their number and the bytes after them. It adds none if a length is malformed.
 func (p *batchParts) addBundle(data []byte) (batchCount int, suffix []byte) {
@@ -83,7 +104,7 @@ func (p *batchParts) addBundle(data []byte) (batchCount int, suffix []byte) {
 		_, signerCount, _, isValid := peekBatch(batch)
 		bodySize := len(batch) - signerCount*signatureSize
 		if !isValid || bodySize < 0 {
-			p.bodies, p.signatures = p.bodies[:first], p.signatures[:first]
+			p.truncateBatches(first)
 			return 0, nil
 		}
 		p.bodies, p.signatures = append(p.bodies, batch[:bodySize]), append(p.signatures, batch[bodySize:])

@@ -10,7 +10,7 @@ import (
 // maxQueuedPreimages fills the lanes of the hash function several times, and keeps the preimages in the first-level cache.
 const maxQueuedPreimages = 128
 
-// OutcomeHasher computes many leaves or salts together, which is several times faster than one at a time. The zero
+// OutcomeHasher computes many leaves, salts or digests together, which is several times faster than one at a time. The zero
 // value is ready, and reuses its memory after Finish.
 type OutcomeHasher struct {
 	// preimages are the queued ones, and alias buffer.
@@ -68,4 +68,14 @@ func (h *OutcomeHasher) AddSalts(seed RowSaltSeed, firstRow, rowCount int) {
 	for row := firstRow; row < firstRow+rowCount; row++ {
 		h.queuePreimage(binary.BigEndian.AppendUint32(append(h.buffer, seed[:]...), uint32(row)))
 	}
+}
+
+// AddRowSaltSeed adds batch.GetRowSaltSeed.
+func (h *OutcomeHasher) AddRowSaltSeed(batch *Batch) {
+	h.queuePreimage(append(append(append(h.buffer, rowSaltTag...), 0), batch.GetSignatureBytes()...))
+}
+
+// AddBatchDigest adds batch.GetDigest.
+func (h *OutcomeHasher) AddBatchDigest(batch *Batch) {
+	h.queuePreimage(append(append(h.buffer, batch.ID[:]...), batch.getSuffix()...))
 }

@@ -10,9 +10,11 @@ import (
 // nonce or randomized signatures can therefore tell from a receipt whether its own batch executed, or another with the same rows.
 type RowSaltSeed Hash
 
+const rowSaltTag = "zuvaro/row-salts/v1"
+
 // GetRowSaltSeed returns the hash of the signatures, which depend on the nonce.
 func (b *Batch) GetRowSaltSeed() RowSaltSeed {
-	return RowSaltSeed(crypto.HashTagged("zuvaro/row-salts/v1", b.GetSignatureBytes()))
+	return RowSaltSeed(crypto.HashTagged(rowSaltTag, b.GetSignatureBytes()))
 }
 
 // GetSalt returns the salt of the row at index.

@@ -91,7 +91,11 @@ func (s Statement) GetSigningBytes(chainID Hash) []byte {
 
 // NewSigningBytes starts a message to sign: tag || 0x00 || chain id.
 func NewSigningBytes(tag string, chainID Hash) []byte {
-	return append(append(append(make([]byte, 0, 160), tag...), 0), chainID[:]...)
+	return appendSigningPrefix(make([]byte, 0, 160), tag, &chainID)
+}
+
+func appendSigningPrefix(buffer []byte, tag string, chainID *Hash) []byte {
+	return append(append(append(buffer, tag...), 0), chainID[:]...)
 }
 
 // Aggregate is the sum of the signatures of Signers, who are indexes into a validator set.

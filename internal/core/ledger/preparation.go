@@ -133,7 +133,11 @@ func (p *Preparation) addKey(key *windowKey, batch *types.Batch, row int) {
 
 func (p *Preparation) hashSettledLeaves() {
 	for _, batch := range p.batches {
-		p.hasher.AddSalts(batch.GetRowSaltSeed(), 0, len(batch.Transfers))
+		p.hasher.AddRowSaltSeed(batch)
+	}
+	p.hashes = append(p.hashes[:0], p.hasher.Finish()...)
+	for index, batch := range p.batches {
+		p.hasher.AddSalts(types.RowSaltSeed(p.hashes[index]), 0, len(batch.Transfers))
 	}
 	p.rows.salts = appendSalts(p.rows.salts, p.hasher.Finish())
 	salts := p.rows.salts

@@ -32,37 +32,64 @@ func (v *Verifier) getSlot(digest *types.Hash) *types.Hash {
 	return &v.slots[int(binary.LittleEndian.Uint32(digest[:]))&(len(v.slots)-1)]
 }
 
-// VerifyBatches returns what types.VerifyBatches does. Concurrent calls never wait for each other's signature checks.
+// itemList is the scratch space of one call. digests and owners have an element for each of items.
+type itemList struct {
+	items   []types.Signed
+	digests []types.Hash
+	owners  []int
+	hasher  types.OutcomeHasher
+}
+
+var idleItemLists = sync.Pool{New: func() any { return new(itemList) }}
+
+// addBatch leaves the digest in the hasher.
+func (l *itemList) addBatch(batch *types.Batch, owner int) {
+	l.items, l.owners = append(l.items, batch), append(l.owners, owner)
+	l.hasher.AddBatchDigest(batch)
+}
+
+// VerifyBatches returns what types.VerifySignatures does. Concurrent calls never wait for each other's signature checks.
 func (v *Verifier) VerifyBatches(batches []*types.Batch) (invalidIndexes []int) {
-	return verifyItems(v, batches)
+	list := idleItemLists.Get().(*itemList)
+	for index, batch := range batches {
+		list.addBatch(batch, index)
+	}
+	return v.verifyList(list)
 }
 
 // VerifyBundles checks the signatures of the entry nodes, the attesters and the batches together. It returns the ascending
 // indexes of the bundles with an invalid one.
 func (v *Verifier) VerifyBundles(bundles []*types.Bundle) (invalidIndexes []int) {
-	var items []types.Signed
-	var owners []int
+	list := idleItemLists.Get().(*itemList)
 	for index, bundle := range bundles {
 		if !bundle.IsLegacy() {
-			items, owners = append(items, bundle), append(owners, index)
+			list.items, list.digests, list.owners = append(list.items, bundle), append(list.digests, bundle.GetDigest()), append(list.owners, index)
 		}
+	}
+	for index, bundle := range bundles {
 		for _, batch := range bundle.Batches {
-			items, owners = append(items, batch), append(owners, index)
+			list.addBatch(batch, index)
 		}
 	}
-	for _, index := range verifyItems(v, items) {
-		invalidIndexes = append(invalidIndexes, owners[index])
-	}
-	return slices.Compact(invalidIndexes)
+	return v.verifyList(list)
 }
 
-func verifyItems[T types.Signed](v *Verifier, items []T) (invalidIndexes []int) {
-	digests := make([]types.Hash, len(items))
-	for index, item := range items {
-		digests[index] = item.GetDigest()
+// verifyList returns the ascending owners of the invalid items, and releases list. Its batches are its last items.
+func (v *Verifier) verifyList(list *itemList) (invalidOwners []int) {
+	list.digests = append(list.digests, list.hasher.Finish()...)
+	for _, index := range v.verifyItems(list.items, list.digests) {
+		invalidOwners = append(invalidOwners, list.owners[index])
 	}
+	list.items, list.digests, list.owners = slices.Delete(list.items, 0, len(list.items)), list.digests[:0], list.owners[:0]
+	idleItemLists.Put(list)
+	slices.Sort(invalidOwners)
+	return slices.Compact(invalidOwners)
+}
+
+// verifyItems overwrites items.
+func (v *Verifier) verifyItems(items []types.Signed, digests []types.Hash) (invalidIndexes []int) {
 	unknownIndexes := v.findUnknown(digests)
-	unknownItems := make([]T, len(unknownIndexes))
+	unknownItems := items[:len(unknownIndexes)]
 	for offset, index := range unknownIndexes {
 		unknownItems[offset] = items[index]
 	}
