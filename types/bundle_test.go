@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -81,6 +82,7 @@ func TestBundleHoldsDistinctTransferBatchesOfOneFirm(t *testing.T) {
 	for name, batches := range map[string][]*types.Batch{
 		"no batch":       nil,
 		"repeated batch": {transfers, transfers},
+		"later repeat":   {transfers, fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "c")), transfers},
 		"two firms":      {transfers, fixture.SignTransfers(1, 0, chaintest.NewTransfer(1, 0, 1, "c"))},
 		"shared group":   {transfers, group},
 		"shared action":  {action, fixture.SignTransfers(2, 0, chaintest.NewTransfer(2, 0, 1, "c"))},
@@ -89,6 +91,34 @@ func TestBundleHoldsDistinctTransferBatchesOfOneFirm(t *testing.T) {
 	} {
 		if _, err := types.NewBundle(fixture.ChainID, chaintest.GetNodeKey(0), batches); !errors.Is(err, types.ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)
+		}
+	}
+}
+
+func TestHasherReturnsTheDigestsAndSaltSeedsOfBatches(t *testing.T) {
+	fixture, block := newSampleBlock()
+	batches := slices.Repeat(append(slices.Clone(block.Slices[0].Batches), fixture.AttestBatch(block.Slices[0].Batches[0], 0, 0)), 40)
+	var hasher types.OutcomeHasher
+	var expected []types.Hash
+	for _, batch := range batches {
+		hasher.AddBatchDigest(batch)
+		hasher.AddRowSaltSeed(batch)
+		expected = append(expected, batch.GetDigest(), types.Hash(batch.GetRowSaltSeed()))
+	}
+	if !slices.Equal(hasher.Finish(), expected) {
+		t.Error("the hashes differ from GetDigest and GetRowSaltSeed")
+	}
+}
+
+func TestBatchesOfABundleEqualThoseDecodedAlone(t *testing.T) {
+	fixture, block := newSampleBlock()
+	row := chaintest.NewTransfer(0, 1, 1, "a")
+	lists := [][]*types.Batch{{fixture.SignTransfers(0, 0, row), fixture.SignTransfers(0, 0, row, row), fixture.SignTransfers(0, 1, row)}}
+	for _, batches := range slices.AppendSeq(lists, slices.Chunk(block.Slices[0].Batches, 1)) {
+		for index, batch := range chaintest.Must(types.DecodeBundle(fixture.SignBundle(0, batches).Bytes)).Batches {
+			if expected := chaintest.Must(types.DecodeBatch(batches[index].Bytes)); !reflect.DeepEqual(batch, expected) {
+				t.Errorf("batch %d is %+v, expected %+v", index, batch, expected)
+			}
 		}
 	}
 }
