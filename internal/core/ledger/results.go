@@ -154,28 +154,42 @@ func (r *Results) GetOutcomes() iter.Seq2[int, *types.Outcome] {
 
 // GetFirmOutcomes is GetOutcomes for those whose Firm is selected. It reads no row of another firm's transfer batch.
 func (r *Results) GetFirmOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[int, *types.Outcome] {
+	return r.selectOutcomes(isSelected, false)
+}
+
+// GetPartyOutcomes is GetOutcomes, except for the rows of transfer batches of which neither the Firm nor a known FindCreditFirm
+// is selected. It does not read those. isSelected may change its answers during the iteration.
+func (r *Results) GetPartyOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[int, *types.Outcome] {
+	return r.selectOutcomes(isSelected, true)
+}
+
+func (r *Results) selectOutcomes(isSelected func(types.FirmID) bool, includesCredits bool) iter.Seq2[int, *types.Outcome] {
 	return func(yield func(int, *types.Outcome) bool) {
 		var outcome types.Outcome
 		for index := range r.getExpiredRowCount() {
-			if outcome = *r.effects[index]; isSelected(outcome.Firm) && !yield(index, &outcome) {
+			if outcome = *r.effects[index]; (includesCredits || isSelected(outcome.Firm)) && !yield(index, &outcome) {
 				return
 			}
 		}
 		for batchIndex, batch := range r.batches {
 			hasOneFirm := batch.Kind == types.TransferBatch
-			if hasOneFirm && !isSelected(batch.Signers[0].Firm) {
+			isOfOtherFirm := hasOneFirm && !isSelected(batch.Signers[0].Firm)
+			if isOfOtherFirm && !includesCredits {
 				continue
 			}
 			first, count := r.GetRangeAt(batchIndex)
 			for index := first; index < first+count; index++ {
+				if creditFirm, isKnown := r.FindCreditFirm(index); isOfOtherFirm && isKnown && !isSelected(creditFirm) {
+					continue
+				}
 				r.fillOutcome(&outcome, batchIndex, index)
-				if (hasOneFirm || isSelected(outcome.Firm)) && !yield(index, &outcome) {
+				if (hasOneFirm || includesCredits || isSelected(outcome.Firm)) && !yield(index, &outcome) {
 					return
 				}
 			}
 		}
 		for offset := range r.closing {
-			if outcome = r.closing[offset]; isSelected(outcome.Firm) && !yield(r.getClosingIndex()+offset, &outcome) {
+			if outcome = r.closing[offset]; (includesCredits || isSelected(outcome.Firm)) && !yield(r.getClosingIndex()+offset, &outcome) {
 				return
 			}
 		}

@@ -50,7 +50,7 @@ func (b *buffer) addBlock(added block, config *Config) {
 	}
 	heightOffset, filter := uint32(len(b.times)), entryFilter{buffer: b, config: config}
 	b.heights.Last, b.lastHash, b.times = b.heights.Last+1, added.header.GetHash(), append(b.times, added.header.Payload.Time)
-	for index, outcome := range added.results.GetOutcomes() {
+	for index, outcome := range added.results.GetPartyOutcomes(filter.mayKeepFirm) {
 		creditFirm, isKnown := added.results.FindCreditFirm(index)
 		for change := range outcome.GetEntries() {
 			if filter.owners[filter.count], filter.lacksOwner = int32(creditFirm), filter.lacksOwner || !isKnown; change.IsDebit {
@@ -83,6 +83,11 @@ type entryFilter struct {
 type selection uint8
 
 const omittedSelection, keptSelection selection = 2, 3
+
+// mayKeepFirm reports false only once the buffer has recorded that it omits firm.
+func (f *entryFilter) mayKeepFirm(firm types.FirmID) bool {
+	return int(firm)+1 >= len(f.selections) || f.selections[int(firm)+1] != omittedSelection
+}
 
 func (f *entryFilter) flushEntries() {
 	if f.lacksOwner {

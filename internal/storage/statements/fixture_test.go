@@ -38,6 +38,8 @@ type testHistory struct {
 	// omittedFirms is a bit mask.
 	omittedFirms atomic.Uint32
 	isPruned     bool
+	// extraBatchCount batches are added to each block.
+	extraBatchCount int
 }
 
 func newTestHistory(t testing.TB, seed uint64) *testHistory {
@@ -59,7 +61,7 @@ func (h *testHistory) check(err error) {
 
 // generateHeight adds a block to the map only. Some blocks are empty, and some transfers have one account on both sides.
 func (h *testHistory) generateHeight() *historygen.Height {
-	generated := h.CommitBatches(h.GenerateBatches(h.blockRandom.IntN(3), 1+h.blockRandom.IntN(8))...)
+	generated := h.CommitBatches(h.GenerateBatches(h.extraBatchCount+h.blockRandom.IntN(3), 1+h.blockRandom.IntN(8))...)
 	for index, outcome := range generated.Result.Results.GetOutcomes() {
 		for change := range outcome.GetEntries() {
 			at := key{change.Account, generated.GetHeight()}

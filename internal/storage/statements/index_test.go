@@ -152,6 +152,17 @@ func TestAddedFirmIsBackfilledWhileTheOthersStayAvailable(t *testing.T) {
 	}
 }
 
+// Rows are skipped only after the first chunk of a block has shown which firms are omitted.
+func TestLargeBlocksKeepTheCreditsFromOmittedFirms(t *testing.T) {
+	h := newTestHistory(t, 7)
+	h.extraBatchCount = filterChunkLength
+	h.omittedFirms.Store(0b0110)
+	x := h.loadIndex(crashfs.New())
+	h.commitHeights(x, 4)
+	h.check(h.compareAccounts(x, 1))
+	h.expectError(h.compareAccount(x, 1, store.Range{First: 1, Last: 4}), ErrNotKept)
+}
+
 func TestPrunedIndexStaysBounded(t *testing.T) {
 	h, disk := newTestHistory(t, 8), crashfs.New()
 	h.isPruned = true
