@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -86,6 +87,31 @@ func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) 
 		}
 	}
 	t.Errorf("the rows have not settled in %d blocks", maxBlockCount)
+}
+
+func TestTwoRowsInsideLongQueuesOffsetEachOtherWithinTenBlocks(t *testing.T) {
+	const queueLength, blockCount = 16_384, 10
+	c := newFundedChain(t, 0)
+	c.isUnchecked = true
+	signQueue := func(firm types.FirmID, index int) []*types.Batch {
+		next := -1
+		return c.signManyRows(queueLength, func(reference string) types.Transfer {
+			if next++; next == index {
+				return newWaitingRow(firm, 1-firm, 5, reference)
+			}
+			return newWaitingRow(firm, 2, 1000, reference)
+		})
+	}
+	counts := countStatuses(map[types.Status]int{}, c.commit(slices.Concat(signQueue(0, queueLength/4), signQueue(1, queueLength*3/4))...), types.TransferOutcome)
+	requireEqual(t, "waiting rows", counts[types.StatusWaiting], 2*queueLength)
+	for range blockCount {
+		countStatuses(counts, c.commit(), types.TransferOutcome)
+	}
+	var violation error
+	if counts[types.StatusSettled] != 2 {
+		violation = fmt.Errorf("%d rows have settled in %d blocks, expected 2", counts[types.StatusSettled], blockCount)
+	}
+	knownissue.ExpectFailure(t, "offsetting-misses-rows-in-long-queues", violation)
 }
 
 // The three debits sum to 2^64, which is 0 in 64 bits.
