@@ -146,6 +146,7 @@ func TestRerunHasTheStatusOfTheEndWhateverItsOptionalFields(t *testing.T) {
 }
 
 func TestFullQueueIsRetriedAndNeverRefusesARow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f, rows := newFixture(t, longWindow), newWaitingRows(2)
 	f.update(func() { f.isQueueFull = true })

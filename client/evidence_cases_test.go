@@ -101,6 +101,7 @@ func TestEvidenceListNeedsNoEqualRemovalOfExpiredCases(t *testing.T) {
 
 // Either firm may be the honest one, so a list without the case could be incomplete.
 func TestEvidenceListFailsIfADisputedCaseCannotBeVerified(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, longWindow)
 	cases := f.newCommittedCases(2)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -120,6 +121,7 @@ func TestExpiredBatchIsSignedAgainOnlyAfterItsWindow(t *testing.T) {
 }
 
 func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, code := range []zuvarov1.ErrorCode{zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED} {
 		f := newFixture(t, shortWindow)

@@ -176,6 +176,7 @@ func TestReceiptDecidesAUsedReferenceWithoutAQuorum(t *testing.T) {
 
 // A wiped node has not seen a key rotation yet, and a node with a skewed clock takes a credential for expired.
 func TestCredentialErrorOfOneNodeIsNeverARefusal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, nodeIndex := range []int{0, 1} {
 		f := newFixture(t, longWindow)
@@ -274,6 +275,7 @@ func (f *fixture) submitAsDraft(c *client.Client, row client.Transfer) client.Re
 }
 
 func TestRefusalsOfOneOtherFirmEndNoRow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, shortWindow)
 	config := f.newConfig(0)
@@ -329,6 +331,7 @@ func TestRowIsCheckedEvenIfEntryNodesAdmitEverything(t *testing.T) {
 
 // A client without a key of the draft's firms cannot check its references, so a refusal may concern rows that have paid.
 func TestConflictOfAnUncheckedDraftIsUnknown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, 4*shortWindow)
 	f.update(func() { f.isStalled = true }) // The draft must not expire before it is signed.

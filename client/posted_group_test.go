@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -108,6 +109,7 @@ func TestRepeatedTransferDoesNotWaitForAGroupLookup(t *testing.T) {
 }
 
 func TestUnansweredGroupLookupsShareOneTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f, rows := newFixture(t, longWindow), newRows(0, "trade-", 20)
 	f.appendSettledGroups(rows)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestPaidGroupIsUnknownWhileOneReceiptIsMissing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, longWindow)
 	leg, cash := newRow(0, "leg", 1), newRow(1, "cash", 2)
@@ -122,6 +123,7 @@ func TestBacklogOfRepeatsSharesTheReadsOfABlock(t *testing.T) {
 }
 
 func TestRowWithTooManyLookalikesIsSignedAgainOnceTheyHaveLeftTheWindow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const window = 64
 	f := newFixture(t, window)

@@ -200,6 +200,7 @@ func TestOwnNodeThatCannotCheckIsNotTriedForEachBatch(t *testing.T) {
 }
 
 func TestNearNodeReturnsTheReceiptsOfADistantOwnNodeAndGetsNoUncheckedBatch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{roundTrip: time.Second / 2}, 0)

@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -134,6 +135,7 @@ func TestUploadWindowGrowsWithinSecondsAtTheStartAndAfterAPause(t *testing.T) {
 }
 
 func TestWaitForLookalikesToLeaveTheWindowIsNoPartOfTheTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnUplink(t, fastLinkRate, 400*time.Millisecond, func(link *simulatedUplink, c *client.Client) {
 		link.update(func() {
 			link.hasTooManyLookalikes = func(height types.Height) bool { return height < 200 }

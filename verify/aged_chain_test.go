@@ -62,6 +62,7 @@ func newAgedReceipt(t testing.TB, validatorCount, changeCount int, isSigned bool
 }
 
 func TestReceiptSizeFollowsChangesOfTheSetAndNotAge(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for changeCount, maxBytes := range map[int]int{0: 10_000, 120: 300_000} {
 		_, receipt := newAgedReceipt(t, 200, changeCount, false)
 		size := len(receipt.Encode())

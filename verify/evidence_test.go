@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofvectors"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -84,6 +85,7 @@ func requireOnlyRealCulprits(t *testing.T, verdict verify.Verdict) {
 }
 
 func TestAlteredEvidenceNamesNoOtherValidator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	anchor, text := readEvidenceAnchor(t, proofvectors.GenesisName), readEvidenceVector(t, "culprits_named/unaltered.json")
 	for index, character := range text {
 		if character == ' ' || character == '\n' {

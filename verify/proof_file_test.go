@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofvectors"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -91,6 +92,7 @@ func visitAlterations(path string, value any, replace func(any), check func(path
 }
 
 func TestReceiptWithAnyFieldAlteredOrRemovedIsRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	expectAlterationsRefused(t, readVectorAnchor(t, proofvectors.GenesisName))
 }
 

@@ -35,6 +35,7 @@ func (n *testNode) measureBackfill() time.Duration {
 }
 
 func TestBackfillIsPipelinedBesideSilentSlowAndLyingPeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const heightCount, oneWayDelay = 400, 25 * time.Millisecond
 	for seed := range uint64(2) {
 		cluster := newTestCluster(t, seed, 10, 10)

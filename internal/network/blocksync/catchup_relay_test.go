@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -37,6 +38,7 @@ func startReturningNodes(t *testing.T, childCount int, configure func(*Config)) 
 }
 
 func TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster, returning := startReturningNodes(t, 5, nil)
 	servedCount := 0
 	cluster.rewriteMessages(func(from, _ int, original message) message {
@@ -65,6 +67,7 @@ func TestParentThatNeverHasTheBlockDelaysCatchUpOnce(t *testing.T) {
 }
 
 func TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const executionTime = 100 * time.Millisecond
 	var durations []time.Duration
 	for _, share := range []float64{1, 0} {

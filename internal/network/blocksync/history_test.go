@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -133,6 +134,7 @@ func TestOfferThatIsNeverServedDelaysTheFirstBlockForABoundedTime(t *testing.T) 
 }
 
 func TestSnapshotIsInstalledAfterMoreBlocksThanItsProofHasHashes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := newTestCluster(t, 1, 2, 10)
 	source := cluster.startNode(0, nil)
 	cluster.rowCount = 0

@@ -157,6 +157,7 @@ func TestShardsArriveBesideLyingSilentAndSlowPeers(t *testing.T) {
 }
 
 func TestOwnFirmComesFirstAndALogWithoutAHolderDelaysNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := newTestCluster(t, 1, 3, 10)
 	var authentic, wiped []*memoryLog
 	for firm := range types.FirmID(4) {

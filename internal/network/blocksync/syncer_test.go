@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -79,6 +80,7 @@ func TestCatchUpCompletesOverASlowLink(t *testing.T) {
 }
 
 func TestOneHonestPeerSufficesAmongLyingAndSilentOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const honestIndex, tip = 0, 45
 	for seed := range uint64(20) {
 		cluster := newTestCluster(t, seed, 8, 10)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 const largeSetSize = transport.MaxDirectFanout + 44
@@ -27,6 +28,7 @@ func (c *testCluster) countPeersToldOfLag(id transport.PeerID) (count int) {
 }
 
 func TestLaggingValidatorsOfALargeSetTellFewPeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := newLargeCluster(t)
 	for _, laggingCount := range []int{largeSetSize / 3, largeSetSize} {
 		for _, id := range cluster.ids[:laggingCount] {

@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -66,6 +67,7 @@ func locateInFourSites(index int) simnet.Location {
 }
 
 func TestTreesHaveOneRootAtEachSiteAndFewLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		validatorCount, expectedRootCount int
 		topology                          *simnet.Topology

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -37,6 +38,7 @@ func (p *testEpochProofs) ReceiveEpochProofs(_ types.Epoch, reader io.Reader) er
 }
 
 func TestRefusedNodePushesEpochProofsAndGetsNoLinkForThem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, numbers := range [][2]int{{1, 2}, {2, 1}} { // Either side can be the arbiter.
 		proofs := &testEpochProofs{lastEpoch: 3}
 		lagging := startNode(t, numbers[0], func(config *Config) { config.EpochProofs = proofs })

@@ -16,6 +16,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -182,6 +183,7 @@ func connectThroughProxy(t *testing.T, dialer, target *testNode, otherPeers ...P
 }
 
 func TestSimultaneousDialsKeepOneStableLinkForEachPair(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var nodes []*testNode
 	for number := range 12 {
 		nodes = append(nodes, startNode(t, number))
@@ -203,6 +205,7 @@ func TestSimultaneousDialsKeepOneStableLinkForEachPair(t *testing.T) {
 }
 
 func TestSecondDialerWaitsForOtherHandshakesForABoundedTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	startTime, first, second := time.Now(), startNode(t, 0), startNode(t, 1)
 	if !isFirstDialer(first.peer.ID, second.peer.ID) {
 		first, second = second, first

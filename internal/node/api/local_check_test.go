@@ -15,6 +15,7 @@ import (
 )
 
 func TestLocalCheckAdmitsOnlyWhatTheNodesOwnIndexFindsUnused(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t, func(_ *testNode, d *Dependencies) {
 		d.FetchReferenceUses = func(_ context.Context, _ types.FirmID, queries []types.ReferenceQuery, _ types.Height) ([]references.Use, error) {
 			t.Error("the node asked its peers")
@@ -75,6 +76,7 @@ func TestOneResultCoversBatchesThatFollowEachOtherInTheRequestAndTheBlock(t *tes
 }
 
 func TestWatchedBatchIsNotAdmittedAndGetsItsResult(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	batch := node.signVersion2(node.ChainID, 1, "watched")
 	request := newSubmitRequest(batch)

@@ -56,6 +56,7 @@ func TestRowWithAUseAboveTheCheckedHeightDoesNotExemptADamagedReference(t *testi
 }
 
 func TestClientThatNamesNoRuleIsRefusedOnlyAnExponent(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	request := newSubmitRequest(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "1.23457E+17")), node.SignTransfers(0, 0, newTransfer(0, 1, 10, "out-28")))
 	request.ReferencesChecked = true
@@ -66,6 +67,7 @@ func TestClientThatNamesNoRuleIsRefusedOnlyAnExponent(t *testing.T) {
 }
 
 func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9")))
 	node.passReferenceWindow()
@@ -215,6 +217,7 @@ func (n *testNode) evictEndedPost(reference string) {
 
 // The transfer is admitted before the group commits, as on a node whose index is behind.
 func TestLookalikeOfAnEvictedGroupDoesNotPay(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	state := node.dependencies.State
 	post := &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}

@@ -44,6 +44,7 @@ func TestResentBatchesReadEachBlockOnce(t *testing.T) {
 }
 
 func TestSharedLookupRefusesOnlyTheBatchesWithUsedReferences(t *testing.T) {
+	t.Parallel()
 	const batchCount, usedPeriod = maxChunkBatches + 50, 102
 	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 1, "used")))

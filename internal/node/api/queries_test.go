@@ -145,6 +145,7 @@ func TestFeedMatchesTheModelFromEveryCursor(t *testing.T) {
 }
 
 func TestFeedWaitsForTheConfirmAndNeverClaimsTheEndWhenCutOff(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	request, token := &zuvarov1.ReadFeedRequest{Firm: chaintest.GetFirmName(1), Follow: true}, node.signFirmToken(1)
 	node.commitBatches()

@@ -86,6 +86,7 @@ func TestHeightFarAboveTheTipIsRefusedWithoutWaiting(t *testing.T) {
 }
 
 func TestLaggingNodeStatesItsHeightInsteadOfNotFound(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	node.commitBatches()
 	token, local := node.signFirmToken(0), &zuvarov1.ReadConsistency{MinHeight: 1}
@@ -110,6 +111,7 @@ func TestLaggingNodeStatesItsHeightInsteadOfNotFound(t *testing.T) {
 }
 
 func TestLinearizableReadHidesAnUnconfirmedBlock(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	node.commitUnconfirmed(node.SignTransfers(0, 0, newTransfer(0, 1, 250, "a")))
 	_, err := callMethod(node.ledger.GetAccount, &zuvarov1.GetAccountRequest{Id: 0}, node.signFirmToken(0))

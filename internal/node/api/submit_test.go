@@ -239,6 +239,7 @@ func TestTimeoutIsUnknownEvenAfterTheCommit(t *testing.T) {
 }
 
 func TestBatchSlightlyAheadOfTheNodeIsHeld(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t, func(_ *testNode, d *Dependencies) { d.CatchUpTimeout = time.Second })
 	reached, unreached := node.SignTransfers(0, 1, newTransfer(0, 1, 1, "a")), node.SignTransfers(0, 2, newTransfer(0, 1, 1, "b"))
 	stream := node.openStream(newSubmitRequest(reached, unreached))
@@ -254,6 +255,7 @@ func TestBatchSlightlyAheadOfTheNodeIsHeld(t *testing.T) {
 }
 
 func TestAdmittedBatchExpiresWithItsWindow(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	last, excluded := node.SignTransfers(0, 0, newTransfer(0, 1, 1, "a")), node.SignTransfers(0, 0, newTransfer(0, 1, 1, "b"))
 	stream := node.openStream(newSubmitRequest(last, excluded))
@@ -310,6 +312,7 @@ func TestDuplicateRowRevealsOtherContentOnlyWithACredential(t *testing.T) {
 }
 
 func TestEntryNodeRefusesReferenceUsedBeforeTheCheckedHeight(t *testing.T) {
+	t.Parallel()
 	node := startTestNode(t)
 	indexed, unindexed := newTransfer(0, 1, 10, "a"), newTransfer(3, 1, 10, "a")
 	node.commitBatches(node.SignTransfers(0, 0, indexed))

@@ -6,11 +6,13 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // A faulty entry node relays and proposes the batch of a client that signed a height which it had not checked.
 func TestBatchWithAnUncheckedHeightDoesNotPayAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const faultyIndex = 3
 	for _, attesters := range [][]modelscheme.Key{nil, {faultyIndex}} {
 		c := newTestCluster(t, 4)

@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -71,6 +72,7 @@ func (c *testCluster) serveForgedBranch(peerIndex int, forgedHeight types.Height
 }
 
 func TestCertificateOfAForgedValidatorSetNamesNoHonestValidator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const forgedHeight = 8
 	cluster := newTestCluster(t, 4)
 	honest := cluster.nodes[0].replica

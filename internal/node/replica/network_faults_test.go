@@ -11,10 +11,12 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 )
 
 // Each validator loses its links to the others of its group, and keeps links to a quorum.
 func TestChainCommitsWhileEveryValidatorLacksSomeLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const heightCount, maxLostRoundCount = 20, 120
 	for _, test := range []struct{ validatorCount, groupSize int }{{4, 2}, {9, 3}, {16, 4}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -40,6 +42,7 @@ func TestChainCommitsWhileEveryValidatorLacksSomeLinks(t *testing.T) {
 
 // Validator 3 is down, and validator 2 crashes each time that its fenced round has ended.
 func TestChainResumesSoonAfterACrashLoop(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxCrashCount, maxRecoveryTime = 20, 5 * time.Second
 	for crashCount := 1; crashCount <= maxCrashCount; crashCount++ {
 		t.Run(fmt.Sprint(crashCount), func(t *testing.T) {

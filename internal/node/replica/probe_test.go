@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -53,6 +54,7 @@ func TestRoundEndsEarlyOnlyIfItsProposerAnswersNoProbe(t *testing.T) {
 }
 
 func TestNobodyTimesOutWhileRoundTripsAreBelowTheProposalTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	distantPeer := chaintest.GetNodeKey(6).GetPublicKey()
 	for _, delay := range []time.Duration{25 * time.Millisecond, 75 * time.Millisecond, 190 * time.Millisecond} {
 		// One distant validator is the harder case, because decisions are quick and so do not lengthen the timers.

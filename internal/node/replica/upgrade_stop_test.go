@@ -247,6 +247,7 @@ func startClusterAboveAStop(t *testing.T) *testCluster {
 
 // A node's data does not show whether it has executed the heights above a stop, or a restore has written them.
 func TestNodeAboveAnUndeclaredStopIsStopped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := startClusterAboveAStop(t)
 	cluster.cutPower(0, 1, 2)
 	for index, isFollower := range []bool{false, true} {
@@ -259,6 +260,7 @@ func TestNodeAboveAnUndeclaredStopIsStopped(t *testing.T) {
 }
 
 func TestStopThatStateSyncHasSkippedOutlastsARestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := startClusterAboveAStop(t)
 	node := cluster.nodes[3]
 	node.expectedHalt = chain.ErrInvalidBlock
@@ -276,6 +278,7 @@ func TestStopThatStateSyncHasSkippedOutlastsARestart(t *testing.T) {
 }
 
 func TestHaltAtAStopNamesTheUpgradeAndNoInvalidBlock(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster := startClusterAboveAStop(t)
 	node := cluster.nodes[3]
 	node.expectedHalt = chain.ErrInvalidBlock

@@ -72,6 +72,7 @@ func TestCrashAtEveryWriteLosesNothing(t *testing.T) {
 }
 
 func TestOutageAtEveryRequestLosesNothingAndIsNotCalledDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	start := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
 	for failureIndex, isComplete := int64(1), false; !isComplete; failureIndex += int64(getFaultStride()) {
 		bucket := newFaultyBucket()

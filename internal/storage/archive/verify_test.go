@@ -18,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -47,6 +48,7 @@ func TestVerifySelectsHeights(t *testing.T) {
 }
 
 func TestVerifyNamesEveryMissingOrChangedObject(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := createArchivedNode(t, nil)
 	stride := 13
 	if testing.Short() {

@@ -18,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -218,6 +219,7 @@ func TestAddedFirmLeavesTheOthersCovered(t *testing.T) {
 
 // A block log that loses its tail lets the chain decide those heights again.
 func TestFilesOfAnotherBranchNeverAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, protocol := range []types.ProtocolVersion{types.Protocol3, types.Protocol4} {
 		for _, heightCount := range []int{3, 6, 9, maxFollowLag + 10} {
 			t.Run(fmt.Sprint(protocol, "/", heightCount), func(t *testing.T) {

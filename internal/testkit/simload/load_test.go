@@ -17,6 +17,7 @@ func newTestCluster(topology *simnet.Topology) *Cluster {
 var testLoad = Load{TransfersPerSecond: 200, TransfersPerBatch: 10, WarmUp: 2 * time.Second, Duration: 8 * time.Second}
 
 func TestDistanceAddsLatencyButLosesNoRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	local, global := modelchain.Must(newTestCluster(simnet.NewLocalTopology()).Run(testLoad)), modelchain.Must(newTestCluster(simnet.NewGlobalTopology()).Run(testLoad))
 	if local.GetLatency(1) > 1100*time.Millisecond || global.GetLatency(0.99) < local.GetLatency(0.99)+200*time.Millisecond || global.GetLatency(1) > 2*time.Second ||
 		local.LostRoundCount+global.LostRoundCount > 0 || local.HeightCount < 7 || global.InterSiteTraffic.ByteCount == 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -169,6 +170,7 @@ func countMessagesOfLostRound(t *testing.T, validatorCount int) (messageCount in
 }
 
 func TestMessagesOfALostRoundDoNotGrowWithTheValidatorCount(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	smallCount, largeCount := countMessagesOfLostRound(t, 24), countMessagesOfLostRound(t, 60)
 	if t.Logf("%d and %d messages a validator", smallCount, largeCount); 4*largeCount > 5*smallCount {
 		t.Errorf("one of 60 validators sends %d messages, expected at most a quarter more than the %d of one of 24", largeCount, smallCount)

@@ -34,6 +34,7 @@ func TestRandomFaultsBreakNoPromiseWithVoteGroups(t *testing.T) {
 
 // These runs check the fair schedule, and that no honest proposer is complained about.
 func TestTimelyRunsBreakNoPromiseWithVoteGroups(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	count := *groupedSeedCount / 4
 	if testing.Short() {
 		count /= 3 // Seed 3 draws a run of maxTimelyHeights, which takes over a minute.
@@ -53,6 +54,7 @@ func TestTimelyRunsBreakNoPromiseWithVoteGroups(t *testing.T) {
 
 // No sum and no relayed proposal arrives, and the first rounds reach only half of the validators.
 func TestBlocksAreCommittedAndConfirmedWithoutAnyAggregator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScriptWithSeed(t, 0, func(config *clusterConfig) {
 		config.powers, config.hasVoteGroups = slices.Repeat([]types.Power{1}, 16), true
 	}, func(s *script) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -71,6 +72,7 @@ func TestDoubleVoteOfADistrustedPeerCommits(t *testing.T) {
 
 // A proposal has no bitmap, so its signer must be looked up in the set of its own height.
 func TestDoubleProposalOfAnEarlierSetCommits(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configure := func(config *clusterConfig) {
 		withByzantine(config)
 		config.parameters.EpochLength = 8

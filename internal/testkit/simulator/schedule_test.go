@@ -65,6 +65,7 @@ func (s *script) requireFairSchedule(heightCount int) (byzantineCount int) {
 
 // A proposer omits from its participation data each validator that would be drawn, until its own firm is.
 func TestProposerCannotChooseItsSuccessor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAttackScript(t, withLargeByzantineFirm, func(s *script) {
 		s.proposeOnEntry(s.newCapturingBlock)
 		s.enterHeight(s.height + 2)

@@ -202,6 +202,7 @@ func runRestoreScript(t *testing.T, restoredCount int, restore func(*node, *cras
 }
 
 func TestRestoredQuorumOfAnOldSetWaitsForLatePeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for restoredCount, peerDelay := range map[int]time.Duration{1: 5 * time.Second, 4: 2 * time.Second} {
 		runOldBackupScript(t, restoredCount, func(s *script, _ []*node) {
 			s.runFor(peerDelay)
@@ -211,6 +212,7 @@ func TestRestoredQuorumOfAnOldSetWaitsForLatePeers(t *testing.T) {
 }
 
 func TestRestoredQuorumWithAClockBeforeItsTipWaitsForLatePeers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for restoredCount, peerDelay := range map[int]time.Duration{1: 5 * time.Second, 4: 2 * time.Second} {
 		runOldBackupScript(t, restoredCount, func(s *script, restored []*node) {
 			for _, member := range restored {
