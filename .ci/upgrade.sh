@@ -126,11 +126,12 @@ GO
 go build -o "$work/program/pay" "$work/program/main.go"
 cd "$work"
 
-echo "== 2. Give a 0.4.0 chain history, an archive, receipts, evidence and posted groups"
+echo "== 2. Give a 0.4.0 chain history, an archive that it prunes against, receipts, evidence and posted groups"
 printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 v003,firm03,10 v004,firm04,3 v005,firm05,2 v006,firm06,1 >validators.csv
 "$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 120 \
   --set consensus.snapshot_interval=10 --set index.statements=true --set archive.location=archive --set archive.segment_heights=10 \
-  --set archive.snapshot_interval_heights=20 --set 'completed_upgrades=["protocol-4"]' >/dev/null
+  --parameter evidence_max_age_heights=120 --parameter evidence_max_age_ms=2000 --set storage.log_segment_bytes=16384 \
+  --set archive.retain_heights=20 --set archive.snapshot_interval_heights=20 --set 'completed_upgrades=["protocol-4"]' >/dev/null
 bash rerun-actions.sh "$old" "$new" & # It has a devnet of its own.
 actions_pid=$!
 { cat "$old_source/examples/payments/payments.csv" && echo 101,201,7.00,USD,000123,; } >payments.csv
@@ -169,6 +170,12 @@ wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/servingz"
 expect_output "installed a snapshot" sed '/changing to the previous release/q' follower.log
 
 echo "== 5. Vote under load. Nodes of 0.4.0 reach the stop from upgraded peers alone, and the chain waits for a quorum"
+last_payment_height=$(tail -n +2 first.csv | cut -d, -f3 | sort -n | tail -n 1)
+compare_pruned_height() { fetch_text "$(get_operator_url "$1")/metrics" | awk -v height="$2" '$1 == "zuvaro_pruned_height" && $2 >= height { print "reached" }'; }
+for name in v000 v001 v002 v003; do wait_for_output reached compare_pruned_height "$name" "$last_payment_height"; done
+printf '%s\n' reference,trade_id,counterparty,debit_account,credit_account,amount,asset SELL-1,FX-1,firm02,201,301,1.00,USD '' >trades.csv
+post_trade() { run_online "$new" trade post trades.csv --firm firm01 --deadline "$group_deadline"; }
+expect_output "needs protocol 4" post_trade
 "$old" devnet kill --dir "$devnet" v005 v006
 run_load &
 load_pid=$!
@@ -179,6 +186,8 @@ run_online "$new" transfer submit absent.csv --out absent-first.csv >/dev/null
 sed 's/INV-/late-/; s/FX-77-/late-/; s/000123/Late/' payments.csv >late.csv # Its references stay in the window across the stop.
 run_online "$old" transfer submit late.csv --out late-first.csv >/dev/null
 pending_groups+=("$(post_group "$old" Trade-3 | get_group_id)")
+mirrored_group=$(run_online "$old" group post 201:101:3.00:USD 101:201:5.00:USD --deadline "$(date -u -d '30 minutes' +%FT%TZ)" \
+  --reference Mirror --firm firm01 | get_group_id)
 balance=$(run_online "$old" account get 101 --json | grep '"balance"')
 "$old" devnet kill --dir "$devnet" v003
 for name in v000 v001 v004; do wait_for_output "^503 .*upgrading" fetch_text "$(get_operator_url "$name")/readyz"; done
@@ -228,6 +237,8 @@ awk 'NR == 1 || FNR > 1' "${load_files[@]}" >all-load.csv
 run_online "$new" transfer submit all-load.csv --receipts new-receipts
 expect_output "\"balance\": \"$((1000000 + ${#load_files[@]} * LOAD_ROW_COUNT / 100)).00\"" run_online "$new" account get 402 --json
 expect_output "INV-1001" run_online "$new" account statement 101
+expect_output "expired" run_online "$new" group approve "$mirrored_group" --firm firm00
+expect_output "pending: unmatched" post_trade
 for group_id in "${pending_groups[@]}"; do expect_output "settled" run_online "$new" group approve "$group_id" --firm firm01; done
 expect_used_groups settled
 # Each of two files has taken 12,057.00, and each of three groups 2.00.

@@ -67,6 +67,8 @@ func TestWriteFormatFixture(t *testing.T) {
 	c.runOnline(0, "transfer get --firm firm00 --reference single --receipt %s", getPath("receipt.json"))
 	c.runOnline(0, "account get 101 --proof %s", getPath("balance.json"))
 	c.waitForConsortium(`^firm01 .* frozen`)
+	waitForHeights(t, c.Devnet, 20) // checkOfflineFiles counts the transfers of heights 1 to 20.
+	formatFixture{t, directory}.writeSettlement(writeFixtureConfig(t, c.Directory, devnet.GenesisFileName, c.Nodes[0].APIAddress))
 	waitForHeights(t, c.Devnet, 22)
 	c.stopNodes(c.ListNames("")...)
 
@@ -75,6 +77,9 @@ func TestWriteFormatFixture(t *testing.T) {
 	for _, name := range []string{"node.log", "node.pid"} {
 		requireNoError(t, os.RemoveAll(filepath.Join(getPath("home"), name)))
 	}
+	locationPath := getPath("home/data/archive-location")
+	location := bytes.ReplaceAll(chaintest.Must(os.ReadFile(locationPath)), []byte(c.Directory), []byte("/srv/zuvaro-fixture"))
+	requireNoError(t, os.WriteFile(locationPath, location, 0o600))
 	runCommand(t, 0, fixtureExport, c.GetHomeDirectory("v000"), getPath("export"))
 }
 
@@ -288,6 +293,16 @@ func (f formatFixture) getNodeArguments() (arguments []string, apiAddress string
 	}, apiAddress
 }
 
+// writeFixtureConfig lets both firms trust the first validator, because the second is convicted.
+func writeFixtureConfig(t *testing.T, directory, genesisPath, apiAddress string) (configPath string) {
+	configPath = filepath.Join(directory, "fixture-client.toml")
+	requireNoError(t, client.ConfigFile{
+		GenesisPath: genesisPath, Endpoints: []client.Endpoint{{URL: "http://" + apiAddress, IsOwn: true, TrustedBy: []string{client.AnyFirm}}},
+		Keys: []client.KeyFile{{Firm: "firm00", Path: "keys/firm00.key"}, {Firm: "firm01", Path: "keys/firm01.key"}},
+	}.Save(configPath))
+	return configPath
+}
+
 // checkRunningNode needs no new block, so it passes also with a clock that is before the fixture's last one.
 func (f formatFixture) checkRunningNode() {
 	t := f.t
@@ -300,11 +315,7 @@ func (f formatFixture) checkRunningNode() {
 	requireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 
-	configPath := f.getPath("client.toml")
-	requireNoError(t, client.ConfigFile{
-		GenesisPath: "home/genesis.json", Endpoints: []client.Endpoint{{URL: "http://" + apiAddress, IsOwn: true, TrustedBy: []string{client.AnyFirm}}},
-		Keys: []client.KeyFile{{Firm: "firm00", Path: "keys/firm00.key"}, {Firm: "firm01", Path: "keys/firm01.key"}},
-	}.Save(configPath))
+	configPath := writeFixtureConfig(t, f.directory, "home/genesis.json", apiAddress)
 	expectText(t, runCommand(t, 0, "account statement 101 --config %s", configPath), "single", "leg-2", "999988.50")
 	expectText(t, runCommand(t, 0, "group list --config %s", configPath), "pending")
 	expectText(t, runCommand(t, 0, "governance status --config %s", configPath), "GILT", "frozen")
@@ -319,6 +330,7 @@ func (f formatFixture) checkRunningNode() {
 			t.Errorf("row %d has the result %v, expected a repeat of %v", index+1, repeat, first)
 		}
 	}
+	f.checkSettlement(configPath)
 	// A node replaces what it cannot read, so only its log tells that it did read everything.
 	logText := f.readFile(log.Name())
 	if f.readOldIndex() != "" {
