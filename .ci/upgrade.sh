@@ -126,18 +126,16 @@ GO
 go build -o "$work/program/pay" "$work/program/main.go"
 cd "$work"
 
-echo "== 2. Give a 0.4.0 chain history, an archive that it prunes against, receipts, evidence and posted groups"
+echo "== 2. Give a 0.4.0 chain history, an archive that it prunes against, receipts and posted groups"
 printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 v003,firm03,10 v004,firm04,3 v005,firm05,2 v006,firm06,1 >validators.csv
 "$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 120 \
   --set consensus.snapshot_interval=10 --set index.statements=true --set archive.location=archive --set archive.segment_heights=10 \
-  --parameter evidence_max_age_heights=120 --parameter evidence_max_age_ms=2000 --set storage.log_segment_bytes=16384 \
+  --parameter evidence_max_age_heights=150 --parameter evidence_max_age_ms=2000 --set storage.log_segment_bytes=16384 \
   --set archive.retain_heights=20 --set archive.snapshot_interval_heights=20 --set 'completed_upgrades=["protocol-4"]' >/dev/null
 bash rerun-actions.sh "$old" "$new" & # It has a devnet of its own.
 actions_pid=$!
 { cat "$old_source/examples/payments/payments.csv" && echo 101,201,7.00,USD,000123,; } >payments.csv
 run_online "$old" transfer submit payments.csv --out first.csv --receipts old-receipts
-old/equivocate "$devnet" v006 >votes.json
-run_online "$old" evidence submit --votes votes.json --out old-evidence
 group_deadline=$(date -u -d '1 hour' +%FT%TZ)
 pending_groups=("$(post_group "$old" Trade-1 | get_group_id)")
 run_online "$old" group approve "$(post_group "$old" Trade-2 | get_group_id)" --firm firm01 >/dev/null
@@ -169,13 +167,17 @@ follower_pid=$!
 wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/servingz"
 expect_output "installed a snapshot" sed '/changing to the previous release/q' follower.log
 
-echo "== 5. Vote under load. Nodes of 0.4.0 reach the stop from upgraded peers alone, and the chain waits for a quorum"
+echo "== 5. Add evidence, and vote under load. Nodes of 0.4.0 reach the stop from upgraded peers alone, and the chain waits for a quorum"
 last_payment_height=$(tail -n +2 first.csv | cut -d, -f3 | sort -n | tail -n 1)
 compare_pruned_height() { fetch_text "$(get_operator_url "$1")/metrics" | awk -v height="$2" '$1 == "zuvaro_pruned_height" && $2 >= height { print "reached" }'; }
 for name in v000 v001 v002 v003; do wait_for_output reached compare_pruned_height "$name" "$last_payment_height"; done
 printf '%s\n' reference,trade_id,counterparty,debit_account,credit_account,amount,asset SELL-1,FX-1,firm02,201,301,1.00,USD '' >trades.csv
 post_trade() { run_online "$new" trade post trades.csv --firm firm01 --deadline "$group_deadline"; }
 expect_output "needs protocol 4" post_trade
+# Pruning has waited for the evidence age. This offense is younger than that at the stop.
+old/equivocate "$devnet" v006 >votes.json
+run_online "$old" evidence submit --votes votes.json --out old-evidence
+wait_for_output "ALARM: Committed evidence names this validator" read_log v006
 "$old" devnet kill --dir "$devnet" v005 v006
 run_load &
 load_pid=$!

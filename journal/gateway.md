@@ -74,4 +74,7 @@ but would leak a thread for each attempt, and a library may hold a global lock i
 ## A token that another process is rewriting
 
 SoftHSM reads its tokens only at `C_Initialize`, and each login rewrites the token's file. Of 4,000 starts, eight at a time, 109 found no token and 3 no PIN. Initializing again, up to five times, left 1 and 2;
-the limit is now ten. No test covers this, because the race cannot be forced.
+with ten, 12 of 8,000 starts still failed, because only the search for the token was repeated: 5 lost it in a second search, 6 found no PIN, and 1 got `CKR_GENERAL_ERROR` from the login.
+Repeating the login too after the first two left 5 of 8,000, all of the third kind, and after all three 0 of 16,000. A wrong PIN is never sent again.
+The guess that the race cannot be forced was wrong: the PIN file is opened after `C_Initialize`, so a FIFO there holds the key while the test replaces the token's file. That covers the missing PIN only.
+A file lock around the login would also work, but would serialize the logins of a real HSM, and let any local user block them.

@@ -25,7 +25,7 @@ func main() {
 	devnetDirectory, name := os.Args[1], os.Args[2]
 	home := requireValue(config.LoadHome(filepath.Join(devnetDirectory, "nodes", name)))
 	sdk := requireValue(client.New(requireValue(client.LoadConfig(filepath.Join(devnetDirectory, "client.toml"))), client.Options{}))
-	commit := requireValue(sdk.GetCommitProof(context.Background(), 1))
+	commit := requireValue(sdk.GetCommitProof(context.Background(), 0))
 	index, _ := home.Genesis.Validators.FindNodeKey(home.NodeKey.GetPublicKey())
 	var votes []types.SignedStatement
 	for value := range byte(2) {
