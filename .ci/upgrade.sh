@@ -286,11 +286,16 @@ grep -qF "$named_alarm" "$devnet/nodes/v006/node.log" || fail_check "the convict
 for name in v000 v001 v002 v003 v004 v005; do
   if grep -qF "is backfilling them" "$devnet/nodes/$name/node.log"; then wait_until_ready "$name"; fi
 done
+# The alarm can precede the log line of its snapshot, but not that of the download.
 awk -v named_alarm="$named_alarm" '
-  FNR == 1 { has_gap = 0 }
-  /installed a snapshot/ { has_gap = 1 }
-  has_gap && /ALARM: This node lacks heights, and is backfilling them/ { has_gap = 0; next }
+  FNR == 1 { has_download = 0 }
+  /downloading snapshot/ { has_download = 1 }
+  /installed a snapshot/ { excess_alarm_counts[FILENAME]-- }
+  has_download && /ALARM: This node lacks heights, and is backfilling them/ { excess_alarm_counts[FILENAME]++; next }
   /level=ERROR/ && !index($0, named_alarm) { print; has_error = 1 }
-  END { exit has_error }' "$devnet"/nodes/*/node.log || fail_check "a node logged an error"
+  END {
+    for (file in excess_alarm_counts) if (excess_alarm_counts[file] > 0) { print file " has more alarms of a gap than snapshots"; has_error = 1 }
+    exit has_error
+  }' "$devnet"/nodes/*/node.log || fail_check "a node logged an error"
 "$new" devnet down --dir "$devnet" >/dev/null
 PATH=$work/new:$PATH bash "$old_source/examples/nodejs/run.sh" | tail -n 1
