@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -28,6 +29,7 @@ func TestAnswersEqualAPlainMapWhileFilesAreWrittenAndMerged(t *testing.T) {
 }
 
 func TestCrashAtAnyWriteGivesNoWrongAnswerAndIsRepaired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	h := newTestHistory(t, 2)
 	h.commitHeights(nil, 40)
 	for writeCount := 1; ; writeCount++ {
@@ -59,6 +61,7 @@ func TestCrashAtAnyWriteGivesNoWrongAnswerAndIsRepaired(t *testing.T) {
 }
 
 func TestEveryDamagedByteIsRefusedAndRebuilt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	h, intact := newTestHistory(t, 3), crashfs.New()
 	h.commitHeights(nil, 2)
 	h.check(runSteps(h.loadIndex(intact)))
@@ -222,6 +225,7 @@ func TestFilesOfAnotherBranchAreNeverRead(t *testing.T) {
 }
 
 func TestFilesThatOutliveTheirLogAreUsedAgainAndMergeWithOverlappingOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for heightCount := 10; heightCount < 60; heightCount += 7 {
 		lost, disk := newTestHistory(t, 12), crashfs.New()
 		lost.commitHeights(nil, heightCount)
