@@ -8,6 +8,7 @@
 #   VALIDATOR_COUNT      default 4, in FIRM_COUNT 4 firms
 #   CORES_PER_VALIDATOR  pins each validator to cores of its own; by default they share all but the load's
 #   LOAD_CORE_COUNT      default 2; MAX_BATCH 50; DURATION 60; ACCOUNT_COUNT 1000000; SEED 1
+#   LOAD_PORT            gives each firm a load process of its own; they meet at this port. One process offers at most about 900,000 a second
 #   PREFILL_COUNT        references that execute before the measurement; default 0
 #   BIN_DIRECTORY        default bin. GENERATOR is the zuvaro that writes the workload, for a release that has no UUID references
 #   WORK_DIRECTORY       keeps the workloads, and the last run's output; by default it is temporary
@@ -30,6 +31,7 @@ fi
 list_cores() { (IFS=,; echo "${cores[*]:$1:$2}"); }
 
 stop_processes() {
+  jobs -pr | xargs -r kill || true
   [[ ! -d $devnet ]] || "$zuvaro" devnet down --dir "$devnet" >/dev/null || true
   rm -rf "$devnet"
   [[ -n ${WORK_DIRECTORY:-} ]] || rm -rf "$work_directory"
@@ -55,10 +57,16 @@ start_validators() {
   "${GENERATOR:-$zuvaro}" bench generate --out "$workload" --seed "$seed" --validators "$firm_count" --accounts "$account_count" --rate "$rate" --duration "${duration}s" >/dev/null
 rm -rf "$output_directory"
 start_validators "$@"
+run_load=(taskset -c "$(list_cores "$node_core_count" ${#cores[@]})" "$zuvaro" bench run --workload "$workload" --devnet "$devnet" --max-batch "${MAX_BATCH:-50}" --timeout 30s)
+if [[ -n ${LOAD_PORT:-} ]]; then
+  for ((firm = 1; firm < firm_count; firm++)); do
+    "${run_load[@]}" --firms "$(printf firm%02d "$firm")" --join "127.0.0.1:$LOAD_PORT" >"$work_directory/bench-$firm.log" 2>&1 &
+  done
+  run_load+=(--firms firm00 --listen "127.0.0.1:$LOAD_PORT")
+fi
 # Rows that time out make the run exit with 1.
-taskset -c "$(list_cores "$node_core_count" ${#cores[@]})" "$zuvaro" bench run --workload "$workload" --devnet "$devnet" --out "$output_directory" \
-  --max-batch "${MAX_BATCH:-50}" --timeout 30s ${PREFILL_COUNT:+--prefill "$PREFILL_COUNT"} >"$work_directory/bench.log" 2>&1 ||
-  [[ -f $output_directory/summary.json ]] || { cat "$work_directory/bench.log" >&2; exit 1; }
+"${run_load[@]}" --out "$output_directory" ${PREFILL_COUNT:+--prefill "$PREFILL_COUNT"} >"$work_directory/bench.log" 2>&1 ||
+  [[ -f $output_directory/summary.json ]] || { cat "$work_directory"/bench*.log >&2; exit 1; }
 # Goodput counts the receipts from second 3 to the end of the load.
 goodput=$(awk -F, -v duration="$duration" 'NR > 1 && $1 >= 3 && $1 < duration { sum += $3 } END { printf "%d", sum / (duration - 3) }' "$output_directory/timeline.csv")
 jq -r --arg rate "$rate" --arg goodput "$goodput" 'def get_microseconds: . * 1e8 | round / 100;
