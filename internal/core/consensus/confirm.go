@@ -113,8 +113,8 @@ func (c *confirmCollector) confirmParent(parent *Confirmation) {
 	collection, count := c.openCollection(*parent), c.config.Timing.CollectorCount
 	collectors := c.view.GetParentConfirmCollectors(retryCollectorFactor * count)
 	collectors, retryCollectors := collectors[:min(count, len(collectors))], collectors[min(count, len(collectors)):]
-	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet.
-	isFenced := (Position{Height: c.view.GetHeight()}).IsFencedBy(c.guard.fence)
+	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet, unless it could vote for the parent.
+	isFenced := (Position{Height: height + 1}).IsFencedBy(c.guard.fence) && c.parentCommit != nil && (Position{height, c.parentCommit.Round}).IsFencedBy(c.guard.fence)
 	isGrouped := c.isGroupedSet(parent.Validators)
 	if isGrouped {
 		collectors, retryCollectors = c.getOwnAggregators(aggregatorCount), c.getOwnAggregators(retryAggregatorCount)

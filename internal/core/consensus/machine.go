@@ -229,12 +229,9 @@ func (m *Machine) HandleTick() {
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lag.lagCheckAt, m.fence.getFenceDeadline(), m.prober.probe.sendAt, m.votes.getVoteRetryDeadline(), m.candidates.getBlockRequestDeadline(),
 		m.proposer.getProposerDeadline(), m.presence.getPresenceDeadline(), m.complaints.getJudgmentDeadline(), m.timer.roundTripCheckAt)
-	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline(), m.prober.silence.reportAt)
+	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline(), m.prober.silence.reportAt, m.timeouts.getTimeoutDeadline())
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.timer.pacer.tokenAt)
-	}
-	if m.votes.canTimeOut() {
-		deadline = min(deadline, m.timeouts.getRoundDeadline(), m.timeouts.getNoQuorumDeadline())
 	}
 	return deadline, deadline != never
 }
@@ -263,6 +260,7 @@ func (m *Machine) replayDeferred() bool {
 // HandleLinkChange reports that the link to peer went up or down. A new link is sent what it may have missed.
 func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
 	if m.prober.forgetProbes(peer); isUp {
+		m.timeouts.lastLinkAt = m.getNow()
 		m.sendToPeer(peer, &StatusMessage{Position: m.getPosition()})
 		if m.guard.phase == phaseAsking {
 			m.fence.askPeers([]transport.PeerID{peer})

@@ -14,9 +14,11 @@ import (
 // has left a probe unanswered. See journal/failure-tail.md.
 
 const (
-	// lookaheadPeriod is how long after a lost round all coming proposers are probed. Failures come together, and
+	// lookaheadPeriod is how long after a lost round or a slow decision all coming proposers are probed. Failures come together, and
 	// participation data takes about this long to show them.
 	lookaheadPeriod = 2 * time.Second
+	// A decision is slow if it takes half as long again as each of the two before it, and minSlowdown longer.
+	minSlowdown = 100 * time.Millisecond
 	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number if none of them is filtered.
 	lookaheadRounds, lateLookaheadRounds = 4, 8
 	// maxProbeAge is the age at which an unanswered probe is forgotten, because it or its answer may have been dropped.
@@ -47,6 +49,8 @@ type prober struct {
 
 	pending        map[transport.PeerID]pendingProbe
 	lookaheadUntil time.Duration
+	// decisionTimes holds the times from the proposal to the commit of the last two heights.
+	decisionTimes [2]time.Duration
 	// parentSliceCount is that of the parent's proposal. This height's proposer probably streams about as many.
 	parentSliceCount int
 	probe            proposerProbe
@@ -55,9 +59,17 @@ type prober struct {
 
 func (p *prober) recordParent() {
 	p.silence = newSilenceState()
-	if p.parentSliceCount = 0; p.round.proposal != nil {
-		p.parentSliceCount = len(p.round.proposal.Manifest.SliceHashes)
+	if p.parentSliceCount = 0; p.round.proposal == nil {
+		return
 	}
+	p.parentSliceCount = len(p.round.proposal.Manifest.SliceHashes)
+	// Silent relays, collectors and voters slow a decision at once, whereas participation data shows them two heights later at best.
+	now := p.getNow()
+	decisionTime, usualTime := now-p.round.proposedAt, slices.Max(p.decisionTimes[:])
+	if decisionTime > usualTime+max(usualTime/2, minSlowdown) {
+		p.lookaheadUntil = now + lookaheadPeriod
+	}
+	p.decisionTimes = [...]time.Duration{decisionTime, p.decisionTimes[0]}
 }
 
 // startProbing follows the entry into a round.
@@ -92,7 +104,7 @@ func (p *prober) sendProbeIfDue(now time.Duration) {
 	if now < probe.sendAt {
 		return
 	}
-	if probe.sendAt = never; !p.guard.isActive() || p.round.proposal != nil {
+	if probe.sendAt = never; !p.guard.isActive() || (p.round.proposal != nil && !probe.isLookaheadDue) {
 		return
 	}
 	_, isPending := p.pending[p.getPeer(p.round.proposer)]
@@ -129,7 +141,7 @@ func (p *prober) listComingProposers() (indexes []int) {
 	return slices.Compact(indexes)
 }
 
-// listSuspectedProposers returns the coming proposers that participation data lacks, or all of them after a lost round.
+// listSuspectedProposers returns the coming proposers that participation data lacks, or all of them in the lookaheadPeriod.
 func (p *prober) listSuspectedProposers() []int {
 	if p.getNow() < p.lookaheadUntil {
 		return p.listComingProposers()

@@ -129,7 +129,9 @@ func (r *proposerRole) recordVote(vote types.Statement) {
 // canExpectLocks is false if the earlier rounds seem to have had no proposal. A validator that has prevoted tells this node before it times
 // out. If a lock exists nevertheless, this round can fail, and its proposal makes the next proposer wait.
 func (r *proposerRole) canExpectLocks() bool {
-	return r.height.mayHaveLocks || len(r.height.polkas) > 0 || r.view.GetHeight() <= r.guard.fence.Height || r.isGrouped()
+	// A restart has erased what this node saw of the earlier rounds, so it asks a quorum.
+	isUnknown := r.view.GetHeight() <= r.guard.fence.Height && !r.view.Validators.IsQuorum(r.view.Validators.SumPower(r.state.reportedLocks))
+	return r.height.mayHaveLocks || len(r.height.polkas) > 0 || isUnknown || r.isGrouped()
 }
 
 // hasAllLocks does not wait for a disconnected validator, which could not receive the proposal either.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -27,7 +29,8 @@ type signingGuard struct {
 	record *VotingState
 	phase  signingPhase
 	// fence is the position of the restart fence, from phaseRebuilding on.
-	fence Position
+	fence      Position
+	fenceSetAt time.Duration
 	// markedPosition is that of the last SaveMark of this process.
 	markedPosition Position
 }
@@ -108,7 +111,7 @@ func (g *signingGuard) stopSigning(cause error) {
 
 // setFence ends phaseAsking at the current position.
 func (g *signingGuard) setFence() {
-	g.phase, g.fence = phaseRebuilding, g.getPosition()
+	g.phase, g.fence, g.fenceSetAt = phaseRebuilding, g.getPosition(), g.getNow()
 	if g.record != nil {
 		g.enableSigning()
 	}

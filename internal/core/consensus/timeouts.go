@@ -21,13 +21,48 @@ type timeoutRule struct {
 
 	// noQuorumTimeoutCount is the number of rounds of the height in which this node has timed out only because no quorum was left.
 	noQuorumTimeoutCount int
+	// lastLinkAt is when the latest link came up.
+	lastLinkAt time.Duration
+}
+
+// The links of a restarted set are still forming while they are at most maxLinkGap apart, for up to maxMeshWait after the fence.
+const maxLinkGap, maxMeshWait = 250 * time.Millisecond, time.Second
+
+// getMeshDeadline returns until when this node keeps the round of its fence open, or 0. A validator that completes its fence in a later
+// round cannot vote with the earlier ones, and a bare quorum must wait for its slowest member. See journal/restart-time.md.
+func (r *timeoutRule) getMeshDeadline() time.Duration {
+	if r.getPosition() != r.guard.fence {
+		return 0
+	}
+	var unlinkedPower types.Power
+	for index, validator := range r.view.Validators.GetValidators() {
+		if !r.isReachable(index) {
+			unlinkedPower += validator.Power
+		}
+	}
+	// That is half of what a quorum may lack.
+	if 6*unlinkedPower <= r.view.Validators.GetTotalPower() {
+		return 0
+	}
+	return min(r.lastLinkAt+maxLinkGap, r.guard.fenceSetAt+maxMeshWait)
+}
+
+// getTimeoutDeadline returns when tryTimeout is next due.
+func (r *timeoutRule) getTimeoutDeadline() time.Duration {
+	if !r.votes.canTimeOut() {
+		return never
+	}
+	if deadline := r.getMeshDeadline(); deadline > 0 {
+		return deadline
+	}
+	return min(r.getRoundDeadline(), r.getNoQuorumDeadline())
 }
 
 // tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
 // fenced round, after a refused proposal, if the proposer has stopped or abstains, or if no
 // quorum is left.
 func (r *timeoutRule) tryTimeout() bool {
-	if !r.votes.canTimeOut() {
+	if !r.votes.canTimeOut() || r.getNow() < r.getMeshDeadline() {
 		return false
 	}
 	if r.getNow() < r.getRoundDeadline() && r.guard.canVote() && !r.hasProposerFailed() {

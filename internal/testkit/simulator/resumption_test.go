@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -54,5 +56,93 @@ func TestValidatorThatEntersARoundLateIsSentItsProposal(t *testing.T) {
 		s.showCertificate(s.getTimeout(round-1), late)
 		s.awaitCommit(time.Minute, s.height, proposer, late)
 		s.requireCondition(s.getDecision().Round == round, "decided in round %d, expected %d", s.getDecision().Round, round)
+	})
+}
+
+// Thirty validators restart: 21 at once, and the others follow 100 ms apart.
+func TestValidatorsThatRestartSoonAfterAQuorumVoteInItsFirstRound(t *testing.T) {
+	runScriptWithSeed(t, 0, func(config *clusterConfig) {
+		config.powers, config.diskAuditRate = slices.Repeat([]types.Power{1}, 30), 0
+	}, func(s *script) {
+		for _, member := range s.nodes {
+			member.cutPower()
+		}
+		for index, member := range s.nodes {
+			s.Schedule(time.Duration(max(index-20, 0))*100*time.Millisecond, member.start)
+		}
+		s.awaitCommit(time.Minute, s.height, s.nodes[:24]...)
+		for _, voter := range s.nodes[:24] {
+			_, hasPrevoted := s.findVote(voter, types.Prevote, s.getDecision().Round)
+			s.requireCondition(hasPrevoted, "%v has not prevoted in round %d, which decided", voter, s.getDecision().Round)
+		}
+	})
+}
+
+func withTenValidators(config *clusterConfig) {
+	config.powers, config.diskAuditRate = slices.Repeat([]types.Power{1}, 10), 0
+}
+
+func TestFirstBlockAfterARestartOfAllIsConfirmedWithoutARetry(t *testing.T) {
+	runScript(t, func(config *clusterConfig) {
+		withTenValidators(config)
+		config.hasVoteGroups = true
+	}, func(s *script) {
+		for _, member := range s.nodes {
+			member.cutPower()
+		}
+		s.startAll()
+		s.awaitCommit(time.Minute, s.height, s.honest...)
+		s.waitUntil(100*time.Millisecond, "the confirm certificate", func() bool { return s.commits.acknowledgedHeight >= s.height })
+	})
+}
+
+// Two proposers vanish two heights before their turns. Those heights decide slowly, and their blocks have no participation data.
+func TestProposersThatVanishBeforeSlowDecisionsDelayTheirHeightLittle(t *testing.T) {
+	runScriptWithSeed(t, 0, withTenValidators, func(s *script) {
+		s.network.MinDelay, s.network.MaxDelay = 45*time.Millisecond, 50*time.Millisecond
+		s.workload.makeRequests(25 * time.Millisecond)
+		var vanished []*node
+		for s.enterHeight(s.height + 5); ; s.enterHeight(s.height + 1) {
+			vanished = []*node{s.nodes[s.view.PredictProposer(s.height+2, 0)], s.nodes[s.view.PredictProposer(s.height+2, 1)]}
+			if !slices.Contains(vanished, s.findProposer(s.view, 0)) && !slices.Contains(vanished, s.findNextProposer(s.view)) {
+				break
+			}
+		}
+		s.partition(vanished, linkSilent, linkSilent)
+		s.honest = s.listOtherNodes(vanished...)
+		lastSlowHeight := s.height + 1
+		s.filterMessage = func(message *simnet.Message) bool {
+			statement, _ := findStatement(message)
+			_, isVote := decodeConsensusMessage(message).(*consensus.VoteMessage)
+			if statement.Height > lastSlowHeight || !isVote || (statement.Type != types.Precommit && statement.Type != types.Confirm) {
+				return true
+			}
+			s.network.Deliver(*message, 700*time.Millisecond)
+			return false
+		}
+		s.enterHeight(lastSlowHeight + 1)
+		dueTime := s.view.Context.ParentTime + types.Time(s.view.Parameters.BlockIntervalMs)
+		s.enterHeight(s.height + 1)
+		delayMs := s.view.Context.ParentTime - dueTime
+		s.requireCondition(delayMs < 300, "the block was proposed %d ms after it was due", delayMs)
+	})
+}
+
+func TestFirstProposerAfterARestartOfAllAwaitsOnlyTheLocksOfAQuorum(t *testing.T) {
+	runScript(t, withTenValidators, func(s *script) {
+		proposer := s.findProposer(s.view, 2)
+		for _, member := range s.nodes {
+			member.cutPower()
+		}
+		s.filterMessage = func(message *simnet.Message) bool {
+			_, isLock := decodeConsensusMessage(message).(*consensus.LockMessage)
+			return !isLock || message.From != s.listOtherNodes(proposer)[0].endpoint
+		}
+		s.startAll()
+		s.awaitRound(2, proposer)
+		s.waitUntil(consensus.NewDefaultTiming().LockWait, "the proposal", func() bool {
+			_, hasProposed := s.findVote(proposer, types.Proposal, 2)
+			return hasProposed
+		})
 	})
 }
