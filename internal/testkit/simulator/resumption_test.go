@@ -138,6 +138,7 @@ func TestFirstProposerAfterARestartOfAllAwaitsOnlyTheLocksOfAQuorum(t *testing.T
 			_, isLock := decodeConsensusMessage(message).(*consensus.LockMessage)
 			return !isLock || message.From != s.listOtherNodes(proposer)[0].endpoint
 		}
+		s.runFor(s.view.Parameters.GetBlockInterval())
 		s.startAll()
 		s.awaitRound(2, proposer)
 		s.waitUntil(consensus.NewDefaultTiming().LockWait, "the proposal", func() bool {
