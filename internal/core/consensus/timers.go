@@ -194,7 +194,10 @@ func (t *roundTimer) recordLateMessage(peer transport.PeerID, message Message) {
 	if proposal, isProposal := message.(*ProposalMessage); isProposal {
 		position = Position{proposal.Manifest.Header.Context.Height, proposal.Round}
 	} else if vote, isVote := message.(*VoteMessage); isVote && (vote.Vote.Type == types.Prevote || vote.Vote.Type == types.Precommit) {
-		position = Position{vote.Vote.Height, vote.Vote.Round}
+		// The next proposer is sent each prevote again with its timeout, which says nothing about the network.
+		if vote.Vote.Type == types.Precommit || t.view.GetProposer(vote.Vote.Round+1) != t.selfIndex {
+			position = Position{vote.Vote.Height, vote.Vote.Round}
+		}
 	}
 	validators, state := t.view.Validators, &t.lateness
 	index, isValidator := validators.FindNodeKey(peer)

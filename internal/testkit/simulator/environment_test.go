@@ -142,3 +142,13 @@ func TestRoundThatNeedsARecoveringValidatorEndsBeforeItsTimeout(t *testing.T) {
 		s.awaitCommit(7*time.Second, s.height, s.honest...)
 	})
 }
+
+// Each proposer sends its prevote again to the next one, which can have left that round. That is no sign of a slow network.
+func TestRoundsThatLoseTheirProposalsStayShort(t *testing.T) {
+	runScriptWithSeed(t, 1, func(config *clusterConfig) { config.diskAuditRate = 0 }, func(s *script) {
+		s.dropSteps(types.Proposal)
+		s.runFor(10 * time.Minute)
+		round := s.honest[0].status.Position.Round
+		s.requireCondition(round >= 240, "10 minutes had %d rounds, expected a mean round of at most 2.5 s", round)
+	})
+}
