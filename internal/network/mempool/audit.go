@@ -22,7 +22,7 @@ const (
 	offerLifetimeHeights = 3
 	// offerCheckTime is the time that a pass allows for verifying its bundles.
 	offerCheckTime = 100 * time.Millisecond
-	// A round that lasts secondPassDelay beyond its due time gets a second pass, for the bundles that were too young for the first.
+	// secondPassDelay after the first pass, a second takes the bundles that were too young. It binds the next block, which can be due at once.
 	secondPassDelay = 500 * time.Millisecond
 	// maxProposalDelay, plus a round trip, is the time from an honest proposer's cut to the arrival of its proposal.
 	maxProposalDelay = 400 * time.Millisecond
@@ -113,7 +113,7 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 	}
 	state.cutTimes[current] = max(dueAt, now)
 	passTime := max(dueAt-m.getOfferLead(m.proposers[0], 0)-m.getBusyLead()-offerCheckTime, now)
-	for _, startTime := range []time.Duration{passTime, state.cutTimes[current] + secondPassDelay} {
+	for _, startTime := range []time.Duration{passTime, passTime + secondPassDelay} {
 		m.postLockedAfter(startTime-now, func() {
 			if m.getPosition() == current {
 				m.startOfferPass(min(passTime, m.getOverdueTime()))
