@@ -86,10 +86,18 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	for _, candidate := range slices.Concat(mutants, scheduleMutants, settlementMutants) {
 		t.Run(candidate.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", "-count=1", "-failfast", candidate.testPackage)
+			var output []byte
+			var err error
 			var failedTests []string
-			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
-				failedTests = append(failedTests, string(match[1]))
+			// The short tests catch most mutants in a fraction of the time.
+			for _, length := range []string{"-short=true", "-short=false"} {
+				if len(failedTests) > 0 {
+					break
+				}
+				output, err = runTests(t, candidate.writeOverlay(t), "-vet=off", "-count=1", "-failfast", "-timeout=1h", length, candidate.testPackage)
+				for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
+					failedTests = append(failedTests, string(match[1]))
+				}
 			}
 			if len(failedTests) == 0 {
 				t.Fatalf("no test failed (error %v):\n%s", err, output)
