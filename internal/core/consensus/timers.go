@@ -194,8 +194,8 @@ func (t *roundTimer) recordLateMessage(peer transport.PeerID, message Message) {
 	if proposal, isProposal := message.(*ProposalMessage); isProposal {
 		position = Position{proposal.Manifest.Header.Context.Height, proposal.Round}
 	} else if vote, isVote := message.(*VoteMessage); isVote && (vote.Vote.Type == types.Prevote || vote.Vote.Type == types.Precommit) {
-		// The next proposer is sent each prevote again with its timeout, which says nothing about the network.
-		if vote.Vote.Type == types.Precommit || t.view.GetProposer(vote.Vote.Round+1) != t.selfIndex {
+		// A proposer is sent each prevote of the previous round again with its timeout, which says nothing about the network.
+		if vote.Vote.Type == types.Precommit || vote.Vote.Round+1 != t.round.number || t.round.proposer != t.selfIndex {
 			position = Position{vote.Vote.Height, vote.Vote.Round}
 		}
 	}
