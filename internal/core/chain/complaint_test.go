@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -56,4 +57,16 @@ func TestOnlyAQuorumsRecentAndUnusedComplaintDemotes(t *testing.T) {
 			requireError(t, err, chain.ErrInvalidBlock)
 		})
 	}
+}
+
+func TestSnapshotWithAnotherPenaltyIsRefused(t *testing.T) {
+	fixture, state := newShortChain()
+	advanceTo(state, 70)
+	chaintest.CommitBlock(state, newBlockWithComplaints(state.GetView(), signComplaint(state.GetView(), 69, chaintest.GetFirmName(3), 3)))
+	snapshot, penalties := encodeSnapshot(t, state), state.GetView().Penalties.AppendTo(nil)
+	offset := bytes.Index(snapshot, penalties)
+	requireEqual(t, "presence of the penalties in the snapshot", offset >= 0, true)
+	snapshot[offset+len(penalties)-1]--
+	_, err := chain.ReadSnapshot(fixture.Genesis, bytes.NewReader(snapshot), modelscheme.Scheme{})
+	requireEqual(t, "refusal of the changed snapshot", err != nil, true)
 }

@@ -70,7 +70,7 @@ var mutants = []mutant{
 	{"queue ends share by count", evidenceService, []patch{{voteCheckerFile, "return tokens - sender", "return 1 + 0*tokens*sender"}}},
 	{"own conflicting votes have no larger burst", evidenceService, []patch{{"internal/network/evidencenet/scheduler.go", "ownShare = 16", "ownShare = 1"}}},
 	{"full queue drops the newest vote", evidenceService, []patch{{"internal/network/evidencenet/vote_buffers.go", "len(elements) / 2", "len(elements) - 1"}}},
-	{"evicted votes are never checked", evidenceService, []patch{{"internal/core/evidence/detector.go", "evicted.IsEvicted = true", ""}}},
+	{"evicted votes are never checked", evidenceRules, []patch{{"internal/core/evidence/detector.go", "evicted.IsEvicted = true", ""}}},
 	{"surplus statements are forgotten", evidenceService, []patch{{voteCheckerFile, "c.detector.KeepSurplus(observation)", ""}}},
 	{"surplus statements use up the forwards", evidenceService, []patch{{"internal/network/evidencenet/forwarder.go", "isSurplus: isSurplus", "isSurplus: isSurplus && false"}}},
 	{"unexamined votes are not counted", evidenceService, []patch{{voteCheckerFile, "sender.discardedCount++", ""}}},
