@@ -37,6 +37,10 @@ measured on another machine, with shorter references and no attestations. None o
 
 Of 100,000 simulator seeds, 43885, 84570 and 94411 leave a censor without a penalty. Each time the block before was a censor's too. A guess, not checked: the offers then reach another proposer, or bind too late.
 
+Seed 107,167 showed one cause. The second pass came 500 ms after the due time, and its offers bind up to 450 ms later still, so a block that was due at once after a slow parent owed
+nothing that had been too young for the first pass. The second pass now follows the first by 500 ms (`TestCensorAfterASlowDecisionLosesItsTurns`). With 40 global validators at 500 a second for 60 s and
+30% censors, the p99 of three seeds went from 2.27, 2.61 and 2.21 s to 2.15, 2.50 and 2.40 s, which is within the noise.
+
 ## Choices
 
 - **When to offer.** The first plan judged only offers from a whole height earlier. A bundle survives that long only if two censors follow each other, so a lone censor would never be reported.

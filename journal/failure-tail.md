@@ -71,6 +71,20 @@ the rest followed at once because no quorum seemed left, and each later round to
 Healthy runs had 1.52 to 1.58 s with both builds. The single fault gained nothing measurable; one cut time says little. In one traced height, the proposer's last slice came 0.28 s before the due time.
 The timeout followed 0.6 s later, the next proposer was paused too and cost 0.1 s, and the prevote came 0.99 s after the due time. 0.25 s of that lay between the proposal and the prevote.
 
+## Slow decisions as a sign
+
+On the cluster, one height was the whole p99 of 2.7 s. Its first two proposers had been cut off 1.5 s earlier, and still cost 0.84 and 0.5 s. The two heights before it had decided in 460 and 870 ms instead of 180.
+By the times, the second was proposed before its parent's confirm certificate existed, so no participation data showed the loss. A decision that takes half as long again as the two before it, and 100 ms longer,
+now starts the probes of the coming proposers, also if the round's proposal has arrived already.
+
+| Simulated | Before | Now |
+|---|---|---|
+| That schedule, scripted (`TestProposersThatVanishBeforeSlowDecisionsDelayTheirHeightLittle`): the block's delay | 1,140 ms | 1 ms |
+| Cuts aimed at two proposers of this height, the next, or the one after; 24 global seeds each: the median p99 | 1.46, 1.41, 1.39 s | 1.44, 1.42, 1.39 s |
+| 16 regional validators at 1.6 times their capacity, four seeds: rows a second; lost rounds | 12,254 to 12,712; 19 | 11,846 to 12,692; 23 |
+
+So the aimed cuts do not produce that schedule, and show nothing of the gain. Under saturation the difference is within that between seeds.
+
 ## What remains
 
 A proposer that vanishes just before its proposal costs about 0.8 s between continents: 0.1 s until its last slice has arrived, 0.6 s of silence, and 0.1 s for the timeouts. The limit without any tolerance for pauses is about 0.3 s.

@@ -367,7 +367,7 @@ One generator feeds the ledger alone, the simulator and real processes. The simu
 | Reading the API | A payee of a waiting group could list the rows to other payees | It lists its own |
 | The commands | `instruction cancel` gave one answer for settled, cancelled and not yet arrived; `transfer get` exited with 0 for a waiting row | Both name the state |
 | Two gateways that started at once | One found no token. So do 2 of 200 `key show`, four at a time, and none of 200 in turn; probably SoftHSM was rewriting its token file | The library is initialized again while it lacks the token |
-| 9,000 simulator seeds from 700,000 | Seed 703,396: a complaint against an honest proposer could be certified on timely links | It would lose turns; no answer is wrong. Known issue `late-parent-demotes-honest-proposer` |
+| 9,000 simulator seeds from 700,000 | Seed 703,396: a complaint against an honest proposer could be certified on timely links | It would lose turns; no answer is wrong. [Fixed](bugs/late-block-blames-honest-proposer.md) |
 | A mutant | No test noticed that offsetting woke no queue. The model needs 19 seeds, because the next pass settles most such rows anyway | A test with a cycle |
 
 The model found no wrong balance or double payment in the ledger. Its other disagreements were rules that the design had left open: which rows have an id,

@@ -109,6 +109,41 @@ again. As their proposer, it made them wait for the timeout. It now abstains. In
 
 The fence's grace period is unchanged. It delays only a start at which the quorum needs the node's own power.
 
+## A bare quorum after the fence
+
+200 validators on 40 machines were killed and started with cold caches, under load. Seconds after the start of the processes:
+
+| Event | Time |
+|---|---|
+| Two thirds and nine tenths of the validators have started | 2.3, 2.95 |
+| Round 1, round 2 | 3.1, 3.45 |
+| The proposal of round 2 | 4.0 |
+| Half, nine tenths and all of that round's voters have checked it | 4.9, 5.3, 7.0 |
+| Round 3, its proposal, its commit | 5.7, 6.0, 6.4 |
+
+**Wrong guess:** that the fence's two rounds are the cost. They took 0.35 s. But they pass as soon as a bare quorum has its fence, and whoever completes it later is fenced two rounds further. Only 129
+validators could vote in round 2, so the round needed nearly every one of them, on machines that handshakes and the clients' backlog saturated.
+
+| Change | Effect in the simulator |
+|---|---|
+| A validator keeps its fence's round open while a sixth of the power is unlinked and links still arrive within 250 ms, for up to 1 s | See below |
+| The first proposer awaits the locks of a quorum, not of all, unless it has seen a proposal | Saves its whole wait, of 80 ms and a round trip, if one validator is slow |
+| A validator that voted for the parent confirms to all collectors. Before, being fenced in the next round 0, it left out the proposers, and in a large set everyone | Saves a retry of 200 ms and more in a large set |
+
+40 simulated validators, 20 ms apart, 16 seeds a row, with all three changes. Work takes no time there, so the table shows the wait's cost and not its gain.
+
+| Starts spread over; then links over | Decided in round 2 | The power that could vote in it | Mean time to the confirm certificate |
+|---|---|---|---|
+| 0; 1.5 s | 4, now 16 | 79 to 90%, now 95 to 100% | 1.49, now 1.48 s |
+| 1 s; 1.5 s | 9, now 14 | 71 to 88%, now 83 to 100% | 2.07, now 2.14 s |
+| 2 s; 0.5 s | 10, now 9 | 67 to 83%, now 73 to 85% | 2.12, now 2.15 s |
+
+| Option | Why not |
+|---|---|
+| A lower fence for a late validator, from its peers' reports of how long they stood at their earlier position | Safety would rest on clocks, which a paused virtual machine breaks |
+| Trusting the signer mark | A restored machine image rolls it back too |
+| An empty first block, which frees all validators before the backlog | Not built. By estimate it gains as much for receipts as the wait, and needs a backdated block and an exemption from the complaints about omissions |
+
 ## A healed partition
 
 20 nodes of `internal/network/p2p` in a network namespace whose routes dropped all packets. Seconds until all links were up again,
