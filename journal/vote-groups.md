@@ -211,3 +211,8 @@ The simulator also charges an entry node nothing for its API and its reference c
 
 Between continents each vote step crosses twice, and the report adds a third crossing to the probe. Collectors at each site would save one; that was not built.
 A group whose three aggregators all vanish lags until those links close after 4 s, which a random tenth does to about one group in 1,000.
+
+## A trace of 1,000 validators
+
+**Question for 500 machines.** Which stage of a height takes the time, why do running proposers lose rounds, and what does each of five changes gain? The simulator cannot say, because its
+costs are guesses. Every validator logs its stages, timeouts, retries and newly used links, and the changes alternate by height.
