@@ -8,8 +8,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A vote waits minSumDelay for others of its group. The delay doubles with each sum of a step, up to maxSumDelay.
-const minSumDelay, maxSumDelay = 30 * time.Millisecond, 120 * time.Millisecond
+const (
+	// A vote waits for the others of its group for the part of maxSumDelay that their power is of the group's, and at least minSumDelay.
+	minSumDelay, maxSumDelay = 20 * time.Millisecond, 120 * time.Millisecond
+	// A sum goes to the collectors of the other lanes only if it is still needed after hedgeDelay. A member that is not among
+	// the first aggregators has no lane, and its links to the committee are idle, so it waits for standbyDelay.
+	hedgeDelay, standbyDelay = 100 * time.Millisecond, 300 * time.Millisecond
+)
 
 // voteAggregator sums the votes of this node's group for the committee. Any member that is sent votes does, so
 // validators need not agree on the aggregators.
@@ -17,7 +22,7 @@ type voteAggregator struct {
 	*environment
 	tallyFactory *tallyFactory
 
-	// pending holds the steps with votes that no sum has carried yet.
+	// pending holds the steps with votes that have not reached every collector yet.
 	pending []*aggregatedStep
 	// ownSums wait for this node's own role as a collector.
 	ownSums []Message
@@ -27,17 +32,16 @@ type voteAggregator struct {
 type aggregatedStep struct {
 	statement types.Statement
 	votes     *tally
-	// sentCount is the number of signers of the last sum.
-	sentCount     int
-	sendAt, delay time.Duration
-	// hasQuorum says that the votes have had two thirds of the group's running power.
-	hasQuorum bool
+	// sum is the last one that was sent, or nil.
+	sum *types.SignedStatement
+	// sendAt is when the next sum is due, and hedgeAt when sum goes to the other lanes. Either may be never.
+	sendAt, hedgeAt time.Duration
 	// isRetry sends the sums to the whole committee, and asks it for the certificate.
 	isRetry bool
 }
 
 // countVote adds to source the vote or the sum that findSender has accepted from the validator at index. A vote of the own
-// group also goes into a sum, which leaves at two thirds of the group's power, when it is complete, and otherwise after a delay.
+// group also goes into a sum, which leaves when it is complete, and otherwise after a delay.
 func (a *voteAggregator) countVote(source *tally, index int, message *VoteMessage) {
 	vote, group := message.Vote, schedule.GetGroup(source.validators, index)
 	if message.IsSum {
@@ -53,7 +57,7 @@ func (a *voteAggregator) countVote(source *tally, index int, message *VoteMessag
 		return
 	}
 	if message.IsRetry && !step.isRetry {
-		step.isRetry, step.sentCount = true, 0
+		step.isRetry, step.sum = true, nil
 	}
 	var expectedPower, missingPower types.Power
 	for member := group.First; member < group.End; member++ {
@@ -63,19 +67,19 @@ func (a *voteAggregator) countVote(source *tally, index int, message *VoteMessag
 			expectedPower, missingPower = expectedPower+power, missingPower+power
 		}
 	}
-	if hasQuorum := 3*missingPower < expectedPower; missingPower == 0 || (hasQuorum && !step.hasQuorum) {
-		step.hasQuorum = true
+	if missingPower == 0 {
 		a.sendSum(step)
-	} else {
-		a.scheduleSum(step, step.delay)
+		return
 	}
+	delay := time.Duration(float64(maxSumDelay) * float64(missingPower) / float64(expectedPower))
+	step.sendAt, a.pending = min(step.sendAt, a.getNow()+max(delay, minSumDelay)), appendMissing(a.pending, step)
 }
 
 func (a *voteAggregator) openStep(source *tally, statement types.Statement) *aggregatedStep {
 	held := source.groups[statement]
 	if held.step == nil {
-		step := &aggregatedStep{statement: statement, votes: a.tallyFactory.newTally(source.validators), sendAt: never, delay: minSumDelay}
-		step.votes.getSigningBytes, step.votes.newMessage = source.getSigningBytes, source.newMessage
+		step := &aggregatedStep{statement: statement, votes: a.tallyFactory.newTally(source.validators), sendAt: never, hedgeAt: never}
+		step.votes.getSigningBytes, step.votes.newMessage, step.votes.isCertified = source.getSigningBytes, source.newMessage, source.isCertified
 		step.votes.isEnough = func(power types.Power) bool { return power > 0 }
 		step.votes.onChecked = func(*voteGroup) { a.sendSum(step) }
 		held.step = step
@@ -83,30 +87,37 @@ func (a *voteAggregator) openStep(source *tally, statement types.Statement) *agg
 	return held.step
 }
 
-func (a *voteAggregator) scheduleSum(step *aggregatedStep, delay time.Duration) {
-	if step.sendAt == never {
-		step.sendAt, a.pending = a.getNow()+delay, append(a.pending, step)
-	}
-}
-
 // sendSum sends only what it has verified, so an invalid sum is its sender's fault.
 func (a *voteAggregator) sendSum(step *aggregatedStep) {
-	step.sendAt, a.pending = never, slices.DeleteFunc(a.pending, func(other *aggregatedStep) bool { return other == step })
-	if !a.isGroupedSet(step.votes.validators) || !a.isSumNeeded(step.statement) {
+	if step.sendAt = never; !a.isSumNeeded(step) {
 		return
 	}
 	sum := step.votes.buildCertificate(step.statement)
-	if sum == nil || sum.Signers.GetCount() <= step.sentCount {
+	if sum == nil || (step.sum != nil && sum.Signers.GetCount() <= step.sum.Signers.GetCount()) {
 		return
 	}
-	step.sentCount, step.delay = sum.Signers.GetCount(), min(2*step.delay, maxSumDelay)
-	message, collectors := step.votes.newMessage(*sum), a.getCommittee()
+	step.sum = sum
+	delay := hedgeDelay
+	if !a.isAggregator() {
+		delay = standbyDelay
+	}
+	step.hedgeAt, a.pending = min(step.hedgeAt, a.getNow()+delay), appendMissing(a.pending, step)
+	a.sendToCollectors(step, true)
+}
+
+// sendToCollectors sends the sum of step to the collectors of this node's lane, or else to the others.
+func (a *voteAggregator) sendToCollectors(step *aggregatedStep, isOwnLane bool) {
+	message, collectors := step.votes.newMessage(*step.sum), a.getCommittee()
 	// A timeout or a complaint goes to the whole committee, because the round's collectors may be its cause.
 	if vote, isVote := message.(*VoteMessage); isVote {
-		if vote.IsSum, vote.IsRetry = true, step.isRetry; !step.isRetry && sum.Type != types.Timeout {
-			collectors = a.getCommitteeCollectors(getCollectingPosition(sum.Statement))
+		if vote.IsSum, vote.IsRetry = true, step.isRetry; !step.isRetry && step.statement.Type != types.Timeout {
+			collectors = a.getCommitteeCollectors(getCollectingPosition(step.statement))
 		}
 	}
+	lane := slices.Index(a.getOwnAggregators(aggregatorCount), a.selfIndex)
+	collectors = slices.DeleteFunc(slices.Clone(collectors), func(index int) bool {
+		return (slices.Index(a.getCommittee(), index)%aggregatorCount == lane) != isOwnLane
+	})
 	if a.sendToIndexes(collectors, message); slices.Contains(collectors, a.selfIndex) {
 		a.ownSums = append(a.ownSums, message)
 	}
@@ -114,7 +125,11 @@ func (a *voteAggregator) sendSum(step *aggregatedStep) {
 
 // isSumNeeded allows one value in a step, because a collector takes one from each sender. Otherwise a faulty member
 // could displace the group's votes. This node's own vote repeats the question once it knows the value.
-func (a *voteAggregator) isSumNeeded(statement types.Statement) bool {
+func (a *voteAggregator) isSumNeeded(step *aggregatedStep) bool {
+	statement := step.statement
+	if !a.isGroupedSet(step.votes.validators) || (step.votes.isCertified != nil && step.votes.isCertified()) {
+		return false
+	}
 	if statement.Type != types.Prevote && statement.Type != types.Precommit && statement.Type != types.Timeout {
 		return true
 	}
@@ -143,7 +158,13 @@ func (a *voteAggregator) sendDueSums(now time.Duration) {
 		if now >= step.sendAt {
 			a.sendSum(step)
 		}
+		if now >= step.hedgeAt {
+			if step.hedgeAt = never; step.sum != nil && a.isSumNeeded(step) {
+				a.sendToCollectors(step, false)
+			}
+		}
 	}
+	a.pending = slices.DeleteFunc(a.pending, func(step *aggregatedStep) bool { return min(step.sendAt, step.hedgeAt) == never })
 }
 
 // tryDeliverOwnSum passes a sum of this node to its own role as a collector. That can change the round, so it is a rule of its own.
@@ -160,7 +181,7 @@ func (a *voteAggregator) tryDeliverOwnSum() bool {
 func (a *voteAggregator) getSumDeadline() time.Duration {
 	deadline := never
 	for _, step := range a.pending {
-		deadline = min(deadline, step.sendAt)
+		deadline = min(deadline, step.sendAt, step.hedgeAt)
 	}
 	return deadline
 }

@@ -189,6 +189,7 @@ func (c *complaintCollector) openComplaintTally(complaint types.Complaint) *tall
 	if isRecent && votes == nil {
 		votes = c.tallyFactory.newTally(c.view.Validators)
 		message := complaint.GetSigningBytes(c.view.ChainID, c.view.Validators)
+		votes.isCertified = func() bool { return c.view.CheckComplaint(&complaint) != nil || c.findComplaint(complaint.Firm) >= 0 }
 		votes.getSigningBytes = func(types.Statement) []byte { return message }
 		votes.newMessage = func(vote types.SignedStatement) Message {
 			return &ComplaintMessage{Complaint: types.Complaint{Height: complaint.Height, Firm: complaint.Firm, Aggregate: vote.Aggregate}}

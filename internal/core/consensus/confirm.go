@@ -193,7 +193,7 @@ func (c *confirmCollector) handleConfirmVote(peer transport.PeerID, message *Vot
 			c.sendToAll(published)
 		}
 		c.observeVerified(c.config.Self, *certificate, collection.Validators)
-		c.recordConfirm(collection, *certificate)
+		c.recordConfirm(collection, *certificate, true)
 	}
 }
 
@@ -211,14 +211,14 @@ func (c *confirmCollector) handleConfirmCertificate(peer transport.PeerID, certi
 	if collection.publisherRank >= 0 {
 		c.sendAsCollector(&CertificateMessage{Certificate: certificate}, collection.publisherRank)
 	}
-	c.recordConfirm(collection, certificate)
+	c.recordConfirm(collection, certificate, false)
 }
 
-func (c *confirmCollector) recordConfirm(collection *confirmCollection, certificate types.SignedStatement) {
+func (c *confirmCollector) recordConfirm(collection *confirmCollection, certificate types.SignedStatement, isOrigin bool) {
 	collection.Certificate, collection.certifiedAt = &certificate.Aggregate, c.getNow()
 	// An older certificate has been collected on request, and the others do not wait for it.
 	if c.isGroupedSet(collection.Validators) && certificate.Height+recentConfirmHeights >= c.view.GetHeight() {
-		c.relayToGroups(&CertificateMessage{Certificate: certificate}, false)
+		c.relayToGroups(&CertificateMessage{Certificate: certificate}, isOrigin && c.isCommitteeMember(c.selfIndex))
 		c.recordParticipation(collection, certificate)
 		c.scheduleParticipation(collection)
 	}

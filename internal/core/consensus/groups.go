@@ -13,7 +13,8 @@ import (
 
 // A large set is divided into groups of consecutive validators. A vote goes to the aggregators of its group, and their
 // sum to collectors from a fixed committee. Proposals and certificates return the same way, so every step uses the same few
-// links. Later retries and later rounds also use the direct paths, on which liveness rests. See journal/vote-groups.md.
+// links. A lane is one aggregator of each group and a third of the committee: each lane carries a whole step by itself.
+// Later retries and later rounds also use the direct paths, on which liveness rests. See journal/vote-groups.md.
 
 const (
 	// aggregatorCount is the number of members that get a vote first. A retry goes to retryAggregatorCount, which include them.
@@ -142,16 +143,19 @@ func (e *environment) getCommitteeCollectors(position Position) []int {
 	return e.selectReachable(slices.Concat(committee[first:], committee[:first]), count)
 }
 
-// relayToGroups passes on a verified message that is new to this node. A member of the committee, and the message's
-// origin, send it to all aggregators and to the validators that are about to join. An aggregator sends it to its group.
+// relayToGroups passes on a verified message that is new to this node. A member of the committee sends it to the aggregators
+// of its lane, and as the message's origin also to the other members. Another origin sends it to all aggregators. Both send it
+// to the validators that are about to join. An aggregator sends it to its group.
 func (e *environment) relayToGroups(message Message, isOrigin bool) {
 	if !e.isGrouped() {
 		return
 	}
 	var recipients []int
 	var joiners []transport.PeerID
-	if isOrigin || e.isCommitteeMember(e.selfIndex) {
-		recipients, joiners = e.listAggregators(), e.peersByPower[e.view.Validators.GetCount():]
+	if offset := slices.Index(e.getCommittee(), e.selfIndex); offset >= 0 || isOrigin {
+		if recipients, joiners = e.listAggregators(offset), e.peersByPower[e.view.Validators.GetCount():]; offset >= 0 && isOrigin {
+			recipients = appendMissing(recipients, e.getCommittee()...)
+		}
 	}
 	if e.isAggregator() {
 		recipients = appendMissing(recipients, e.listOwnGroup()...)
@@ -159,11 +163,16 @@ func (e *environment) relayToGroups(message Message, isOrigin bool) {
 	e.sendToPeers(append(e.getPeersOf(recipients), joiners...), message)
 }
 
-// listAggregators returns those of every group.
-func (e *environment) listAggregators() (indexes []int) {
+// listAggregators returns those of every group that are in the lane of the committee's member at offset, or all if offset is negative.
+func (e *environment) listAggregators(offset int) (indexes []int) {
 	validators := e.view.Validators
 	for first := 0; first < validators.GetCount(); first = schedule.GetGroup(validators, first).End {
-		indexes = append(indexes, e.selectReachable(e.rankMembers(schedule.GetGroup(validators, first)), aggregatorCount)...)
+		aggregators := e.selectReachable(e.rankMembers(schedule.GetGroup(validators, first)), aggregatorCount)
+		if offset < 0 {
+			indexes = append(indexes, aggregators...)
+		} else if len(aggregators) > 0 {
+			indexes = append(indexes, aggregators[offset%len(aggregators)])
+		}
 	}
 	return indexes
 }

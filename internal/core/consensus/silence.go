@@ -59,7 +59,7 @@ func (p *prober) reportSilence(now time.Duration) {
 		default:
 			report := &SilenceReport{Height: p.view.GetHeight(), Index: uint16(index)}
 			p.silence.isReported[index] = true
-			p.sendToIndexes(p.listAggregators(), report)
+			p.sendToIndexes(p.listAggregators(-1), report)
 			p.handleSilenceReport(p.config.Self, report)
 		}
 	}

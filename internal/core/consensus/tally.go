@@ -27,6 +27,8 @@ type tally struct {
 	getSigningBytes func(types.Statement) []byte
 	// newMessage returns the message of a vote or a sum.
 	newMessage func(types.SignedStatement) Message
+	// isCertified, if set, reports whether a quorum's aggregate has made the votes needless.
+	isCertified func() bool
 	// onChecked follows a background check.
 	onChecked func(*voteGroup)
 }
