@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -132,5 +133,46 @@ func TestOnlyHalfOfTheCommitteeMakesAValidatorProbe(t *testing.T) {
 	}
 	if probeCount != 1 {
 		t.Errorf("%d probes after the reports of %d members, expected 1", probeCount, len(committee))
+	}
+}
+
+// listSumRecipients returns the recipients of the sums of firstTimeout among the effects so far.
+func (h *harness) listSumRecipients() (recipients []int) {
+	for _, effect := range h.machine.TakeEffects() {
+		send, _ := effect.(consensus.Send)
+		if message, isVote := send.Message.(*consensus.VoteMessage); isVote && message.IsSum && message.Vote.Statement == firstTimeout {
+			for _, peer := range send.Peers {
+				index, _ := h.view.Validators.FindNodeKey(peer)
+				recipients = append(recipients, index)
+			}
+		}
+	}
+	return recipients
+}
+
+func TestSumLeavesItsLaneOnlyWithoutACertificate(t *testing.T) {
+	for _, isCertified := range []bool{false, true} {
+		h := newGroupedHarness(t)
+		for _, key := range h.getOthers()[:groupSize-1] {
+			h.machine.HandleMessage(h.getPeer(int(key)), &consensus.VoteMessage{Vote: chaintest.SignStatement(h.view, firstTimeout, key)})
+		}
+		// Only this node's vote is missing, so the sum waits for the shortest delay.
+		h.now += 20 * time.Millisecond
+		h.machine.HandleTick()
+		recipients := h.listSumRecipients()
+		committee := slices.DeleteFunc(h.view.GetCommittee(12), func(index int) bool { return index == h.self })
+		if len(recipients) == 0 || len(recipients) > 4 {
+			t.Fatalf("the sum goes to %v first, expected a third of %v", recipients, committee)
+		}
+		expected := committee
+		if isCertified {
+			h.endRound(1)
+			expected = slices.Clone(recipients)
+		}
+		h.now += 100 * time.Millisecond
+		h.machine.HandleTick()
+		if recipients = append(recipients, h.listSumRecipients()...); !slices.Equal(slices.Sorted(slices.Values(recipients)), slices.Sorted(slices.Values(expected))) {
+			t.Errorf("isCertified is %t, and the sum has gone to %v, expected %v", isCertified, recipients, expected)
+		}
 	}
 }
