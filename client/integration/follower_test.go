@@ -84,6 +84,18 @@ func (f *follower) getHeight() types.Height {
 	}
 }
 
+// waitForStatement waits until the follower has every block. One that starts 100 heights late installs a snapshot, and
+// serves its API while it backfills.
+func (f *follower) waitForStatement() {
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		_, err := f.client.GetStatement(f.t.Context(), 0, client.StatementRange{}, 0)
+		if err == nil || !strings.Contains(err.Error(), "history_unavailable") || time.Now().After(deadline) {
+			f.requireSuccess(err)
+			return
+		}
+	}
+}
+
 func TestFollowerServesHistoryThroughRestartsAndValidatorFailures(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	payer := c.newClient(0)
@@ -93,6 +105,7 @@ func TestFollowerServesHistoryThroughRestartsAndValidatorFailures(t *testing.T) 
 	f := c.startFollower("--node-key", filepath.Join(c.Directory, "auditor.key"))
 	checkHistory := func(rowCount int) {
 		t.Helper()
+		f.waitForStatement()
 		if account, err := f.client.GetAccount(ctx, 0); err != nil || int(account.Balance) != openingBalance-rowCount {
 			t.Fatalf("account = %+v (error: %v) after %d rows", account, err, rowCount)
 		}
