@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -59,14 +60,18 @@ func TestOnlyAQuorumsRecentAndUnusedComplaintDemotes(t *testing.T) {
 	}
 }
 
-func TestSnapshotWithAnotherPenaltyIsRefused(t *testing.T) {
+func TestSnapshotWithAnotherPenaltyOrReportIsRefused(t *testing.T) {
 	fixture, state := newShortChain()
 	advanceTo(state, 70)
 	chaintest.CommitBlock(state, newBlockWithComplaints(state.GetView(), signComplaint(state.GetView(), 69, chaintest.GetFirmName(3), 3)))
-	snapshot, penalties := encodeSnapshot(t, state), state.GetView().Penalties.AppendTo(nil)
-	offset := bytes.Index(snapshot, penalties)
-	requireEqual(t, "presence of the penalties in the snapshot", offset >= 0, true)
-	snapshot[offset+len(penalties)-1]--
-	_, err := chain.ReadSnapshot(fixture.Genesis, bytes.NewReader(snapshot), modelscheme.Scheme{})
-	requireEqual(t, "refusal of the changed snapshot", err != nil, true)
+	view := commitReport(state, 1, 2).NextView
+	reports, penalties := view.Reports.AppendTo(nil), view.Penalties.AppendTo(nil)
+	for name, changedOffset := range map[string]int{"report": len(reports) - 1, "penalty": len(reports) + len(penalties) - 1} {
+		snapshot := encodeSnapshot(t, state)
+		offset := bytes.Index(snapshot, slices.Concat(reports, penalties))
+		requireEqual(t, "presence of the reports and penalties in the snapshot", offset >= 0, true)
+		snapshot[offset+changedOffset] ^= 1
+		_, err := chain.ReadSnapshot(fixture.Genesis, bytes.NewReader(snapshot), modelscheme.Scheme{})
+		requireEqual(t, "refusal of a snapshot with another "+name, err != nil, true)
+	}
 }

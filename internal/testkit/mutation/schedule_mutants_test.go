@@ -36,7 +36,7 @@ var scheduleMutants = []mutant{
 	{"reports outlive their validator set", chainPackage, []patch{{chainAbsenceFile, "next.Validators.GetHash() == view.Validators.GetHash()", "true"}}},
 	{"state root omits the reports", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Reports.AppendTo(remainder)", ""}}},
 	{"validators do not announce themselves", simulator, []patch{{presenceFile, "t.heights[index] = max(t.heights[index], height)", "_ = index"}}},
-	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + requestDelay", "never"}}},
+	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + requestDelay", "max(never, requestDelay)"}}},
 	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && t.getNow()-t.polls[index].startedAt >= minPresenceWait", ""}}},
 
 	{"lagging proposer gets no time", consensusPackage, []patch{{timersFile, "recoveredAt, t.pacer.getTrailingTokenTime(recoveredAt)+stepTime", "0*recoveredAt"}}},
@@ -63,7 +63,7 @@ var scheduleMutants = []mutant{
 	{"state root omits the penalties", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Penalties.AppendTo(remainder)", ""}}},
 	{"withheld parts earn the decision timeout", simulator, []patch{{timeoutsFile, "(r.isFilteredRound() || r.hasProposerLeft())", "r.hasProposerLeft()"}}},
 	{"a block that died with its proposer earns the decision timeout", simulator, []patch{{timeoutsFile, " || r.hasProposerLeft()", ""}}},
-	{"a block without a polka earns the decision timeout", simulator, []patch{{timeoutsFile, "case r.isFilteredRound() &&", "case false &&"}}},
+	{"a block without a polka earns the decision timeout", simulator, []patch{{timeoutsFile, "case (r.isFilteredRound() || r.isRoundOfLateFence()) &&", "case false &&"}}},
 	{"timeouts go only to the first collectors", consensusPackage, []patch{{votesFile, "recipients = c.getVoteRecipients(1)", ""}}},
 	{"complaints go only to the first collectors", simulator, []patch{{complaintsFile, "retryCollectorFactor*c.config", "c.config"}}},
 	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "c.sendToIndexes(recipients, &forwarded)", ""}}},
