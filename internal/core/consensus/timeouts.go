@@ -89,13 +89,20 @@ func (r *timeoutRule) getRoundDeadline() time.Duration {
 		return min(proposalDeadline, r.prober.getProbeDeadline())
 	case (r.isFilteredRound() || r.hasProposerLeft()) && !r.candidates.hasProposedBlock():
 		return proposalDeadline
-	case r.isFilteredRound() && r.votes.hasVoted(types.Prevote) && r.findPolka(round.number) == nil && r.height.commit == nil:
+	case (r.isFilteredRound() || r.isRoundOfLateFence()) && r.votes.hasVoted(types.Prevote) && r.findPolka(round.number) == nil && r.height.commit == nil:
 		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
 		// deadline leaves a timely prevote one retry, and a late one a step.
 		return max(proposalDeadline, round.prevotedAt+r.timer.getNetworkDelay()+max(r.timer.loadDelay/2, r.timer.getCheckExtension())) + r.config.Timing.RetryDelay/2
 	default:
 		return decisionDeadline
 	}
+}
+
+// isRoundOfLateFence reports whether the round may lack validators that restarted with this node, but got their fences two rounds later.
+// Without them, faulty validators that withhold their votes can leave no quorum.
+func (r *timeoutRule) isRoundOfLateFence() bool {
+	fence := r.guard.fence
+	return r.view.GetHeight() == fence.Height && r.round.number <= fence.Round+3 && r.votes.getTimedOut() != nil
 }
 
 // getNoQuorumDeadline returns when this node follows the timeouts of others, or never. Those may only have finished a large block

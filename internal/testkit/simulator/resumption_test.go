@@ -147,3 +147,26 @@ func TestFirstProposerAfterARestartOfAllAwaitsOnlyTheLocksOfAQuorum(t *testing.T
 		})
 	})
 }
+
+// One honest validator gets its fence two rounds after the others, and the faulty ones then stop voting. Rounds 2 and 3 have no quorum.
+func TestRoundsThatALateFenceLeavesWithoutAQuorumEndEarly(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		for s.findProposer(s.view, 3).isByzantine {
+			s.enterHeight(s.height + 1)
+		}
+		s.adversary.strategy = strategy{voteRate: 1, reachRate: 1, answerRate: 1, abstainsForOthers: true}
+		late := s.listOtherNodes(s.findProposer(s.view, 2), s.findProposer(s.view, 3))[0]
+		for _, member := range s.honest {
+			member.cutPower()
+		}
+		s.runFor(s.view.Parameters.GetBlockInterval())
+		for _, member := range s.listOtherNodes(late) {
+			member.start()
+		}
+		s.awaitRound(2, s.listOtherNodes(late)...)
+		s.adversary.strategy.voteRate = 0
+		late.start()
+		s.awaitCommit(3*time.Second, s.height, s.honest...)
+		s.requireCondition(s.getDecision().Round > 3, "decided in round %d, expected one above the late fence", s.getDecision().Round)
+	})
+}
