@@ -88,8 +88,9 @@ func (m *Mempool) scheduleRetries() {
 // retryLostBundles sends the bundles that have not come back to their next trees, the oldest first.
 func (m *Mempool) retryLostBundles(queue *submissionQueue) {
 	now, timeout := m.getNow(), m.getEchoTimeout()
+	// The roots hold a backlog back, but every commit lets them relay some. So only a tree that delivers none of it has lost it.
 	if m.hasBacklog(queue) {
-		queue.retryBytes = 0
+		timeout = max(timeout, time.Duration(minBacklogIntervals*getPeriod(m.view.Parameters.GetBlockInterval())*float64(time.Second)))
 	}
 	for queue.retryBytes > 0 || now >= queue.probeTime {
 		var lost *entry

@@ -81,3 +81,20 @@ func TestBundlesThatTheProposerLacksAreCopiedBehindStreamedOnes(t *testing.T) {
 		t.Error("the proposer was not sent a bundle that later ones have overtaken")
 	}
 }
+
+func TestBacklogThatATreeHasLostIsSentAgain(t *testing.T) {
+	cluster := newSlowCluster(t)
+	entry, bundles := cluster.findLeaf(), newBundles(1, 0, 0, 240, 100)
+	cluster.isDropped = func(message *simnet.Message) bool { return message.Channel == transport.Mempool }
+	cluster.submitBundles(entry, bundles...)
+	cluster.scheduler.RunFor(minBacklogIntervals * time.Second)
+	if cluster.isDropped = nil; !entry.hasBacklog(entry.forwarder.queues[0]) {
+		t.Fatal("the entry node has no backlog")
+	}
+	for range 8 {
+		cluster.commitBlock(cluster.buildBlock()...)
+	}
+	if byteCount := entry.GetStatistics().SubmittedBytes; byteCount > 0 {
+		t.Errorf("%d of %d bundles wait after 8 blocks, expected 0", byteCount/len(bundles[0].Bytes), len(bundles))
+	}
+}
