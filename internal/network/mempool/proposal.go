@@ -13,7 +13,7 @@ import (
 // draft is this node's block of the current round.
 type draft struct {
 	number uint64
-	cost   types.Work
+	costSum
 	// signerCosts is by getSignerShare, as a voter counts it.
 	signerCosts map[shareKey]types.Work
 	hasBatch    map[types.Hash]bool
@@ -83,7 +83,7 @@ func (m *Mempool) takeOwedBundles(request *CutRequest, cut *Cut) {
 	for previousCount := -1; previousCount < len(cut.Bundles); {
 		previousCount = len(cut.Bundles)
 		for offered := range m.store.offered.iterateValues() {
-			if offered.draftNumber != m.draft.number && m.isOwed(offered.Bundle, m.draft.signerCosts, m.draft.cost) {
+			if offered.draftNumber != m.draft.number && m.isOwed(offered.Bundle, m.draft.signerCosts, m.draft.totalCost) {
 				m.takeEntry(offered, request, cut)
 			}
 		}
@@ -111,9 +111,9 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 		owner := slices.MinFunc(active, func(left, right *share) int {
 			return cmp.Compare(uint64(left.takenCost+left.next.cost)*right.weight.value, uint64(right.takenCost+right.next.cost)*left.weight.value)
 		})
-		blockCost := m.draft.cost + owner.next.cost
-		isWithinShare := owner.takenCost+owner.next.cost <= equalShare || m.hasSavedShare(owner, budget, totalWeight)
-		isFree := blockCost <= allowance && !cut.HasBacklog && (!owner.weight.isFailing || 2*blockCost <= allowance)
+		blockCost := m.draft.totalCost + owner.next.cost
+		isWithinShare := (owner.takenCost+owner.next.cost <= equalShare && !owner.weight.isFailing) || m.hasSavedShare(owner, budget, totalWeight)
+		isFree := blockCost <= allowance && !cut.HasBacklog && m.draft.addCost(owner.next.cost, owner.weight).fitsFreeCost(allowance, owner.weight)
 		switch {
 		case owner.next.cost > maxCost: // No block can take it.
 			m.markVisited(owner.next)
@@ -131,7 +131,7 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 // So a bundle of any size commits, but its size gains its firm nothing.
 func (m *Mempool) hasSavedShare(owner *share, budget types.Work, totalWeight uint64) bool {
 	heightCount := uint64(m.view.GetHeight() - owner.frontHeight)
-	return owner.next == owner.entries.getFront() && m.draft.cost <= budget && uint64(owner.next.cost)*totalWeight <= heightCount*uint64(budget)*owner.weight.value
+	return owner.next == owner.entries.getFront() && m.draft.totalCost <= budget && uint64(owner.next.cost)*totalWeight <= heightCount*uint64(budget)*owner.weight.value
 }
 
 func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
@@ -141,17 +141,18 @@ func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 		_, isCommitted := m.config.Ledger.FindBatch(batch.ID)
 		return !isCommitted && !m.draft.hasBatch[batch.ID]
 	})
-	if !hasNewBatch || m.draft.cost+cost > m.view.Parameters.MaxBlockWork || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
+	if !hasNewBatch || m.draft.totalCost+cost > m.view.Parameters.MaxBlockWork || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
 		(request.IsDeferred != nil && request.IsDeferred(taken.Bundle)) {
 		return
 	}
 	for _, batch := range taken.Batches {
 		m.draft.hasBatch[batch.ID] = true
 	}
-	m.draft.cost += cost
+	owner := m.weights.getShareWeight(taken.shareKey)
+	m.draft.costSum = m.draft.addCost(cost, owner)
 	m.draft.signerCosts[getSignerShare(taken.Bundle)] += cost
 	m.store.sharesByKey[taken.shareKey].takenCost += cost
-	if cut.Bundles = append(cut.Bundles, taken.Bundle); !m.weights.getShareWeight(taken.shareKey).isFailing {
+	if cut.Bundles = append(cut.Bundles, taken.Bundle); !owner.isFailing {
 		cut.MaxAge = max(cut.MaxAge, m.getNow()-taken.arrival.time)
 	}
 }

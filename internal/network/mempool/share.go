@@ -88,16 +88,18 @@ func (u *usage) removeEntry(removed *entry) {
 // newSpaceTest returns the test of whether an origin can add to u. It can use what is free of limit, and otherwise its weight's part.
 func (u *usage) newSpaceTest(limit types.Work, weights firmWeights) func(origin) bool {
 	var totalWeight uint64
+	var sum costSum
 	return func(owner origin) bool {
 		own := weights.getWeight(owner.firm, owner.isAction)
-		if 2*u.totalCost < limit || (u.totalCost < limit && !own.isFailing) {
+		if u.totalCost < limit && !own.isFailing {
 			return true
 		}
 		if totalWeight == 0 {
-			for other := range u.costs {
-				totalWeight += weights.getWeight(other.firm, other.isAction).value
+			for other, cost := range u.costs {
+				otherWeight := weights.getWeight(other.firm, other.isAction)
+				totalWeight, sum = totalWeight+otherWeight.value, sum.addCost(cost, otherWeight)
 			}
 		}
-		return uint64(u.costs[owner])*totalWeight <= uint64(limit)*own.value
+		return sum.addCost(1, own).fitsFreeCost(limit, own) || uint64(u.costs[owner])*totalWeight <= uint64(limit)*own.value
 	}
 }

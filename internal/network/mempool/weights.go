@@ -10,10 +10,11 @@ import (
 const (
 	// A firm's weight is its part of the power in units of 1/weightScale, plus an equal part of 1/equalWeightDivisor.
 	weightScale, equalWeightDivisor = 1 << 16, 4
-	// A firm is failing while most of its recent rows have failed. Its weight is then divided by failingDivisor, and beyond
-	// its share it can fill only half of a window or a block. That costs no goodput.
+	// A firm is failing while most of its recent rows have failed. Its weight is then divided by failingDivisor. Beyond their
+	// shares, all such firms together can fill 1/failingDivisor of a window or a block, while half of it is free. That costs no goodput.
 	failingDivisor = 8
-	// Each commit multiplies the row counts by rowDecay. Every firm is assumed to have priorRowCount accepted rows.
+	// Each block with rows of a firm multiplies its row counts by rowDecay, so a pause does not end its failing.
+	// Every firm is assumed to have priorRowCount accepted rows.
 	rowDecay, priorRowCount = 0.9, 256
 )
 
@@ -21,6 +22,24 @@ const (
 type weight struct {
 	value     uint64
 	isFailing bool
+}
+
+// costSum is the cost of some bundles, of which failing firms have failingCost.
+type costSum struct{ totalCost, failingCost types.Work }
+
+func (s costSum) addCost(cost types.Work, owner weight) costSum {
+	if s.totalCost += cost; owner.isFailing {
+		s.failingCost += cost
+	}
+	return s
+}
+
+// fitsFreeCost reports whether owner may raise a sum to s without regard to its share of limit.
+func (s costSum) fitsFreeCost(limit types.Work, owner weight) bool {
+	if owner.isFailing {
+		return s.failingCost <= limit/failingDivisor && s.totalCost <= limit/2
+	}
+	return s.totalCost-s.failingCost <= limit
 }
 
 type firmRecord struct {
@@ -58,13 +77,16 @@ func (m *Mempool) HandleResults(results *ledger.Results, firms []ledger.Firm) {
 	m.weights = append(m.weights, make(firmWeights, max(len(firms)-len(m.weights), 0))...)
 	powers, totalPower := m.view.Validators.SumPowerByFirm(), m.view.Validators.GetTotalPower()
 	for id := range firms {
-		record := &m.weights[id]
-		record.powerWeight = uint64(weightScale * float64(powers[firms[id].Name]) / float64(totalPower))
-		record.acceptedRowCount, record.failedRowCount = rowDecay*record.acceptedRowCount, rowDecay*record.failedRowCount
+		m.weights[id].powerWeight = uint64(weightScale * float64(powers[firms[id].Name]) / float64(totalPower))
 	}
+	hasRows := make([]bool, len(m.weights))
 	for index, batch := range results.GetBatches() {
 		if firm := int(batch.Signers[0].Firm); batch.Kind != types.ActionBatch && firm < len(m.weights) {
-			m.weights[firm].addStatuses(results.GetStatuses(results.GetRangeAt(index)))
+			record := &m.weights[firm]
+			if !hasRows[firm] {
+				hasRows[firm], record.acceptedRowCount, record.failedRowCount = true, rowDecay*record.acceptedRowCount, rowDecay*record.failedRowCount
+			}
+			record.addStatuses(results.GetStatuses(results.GetRangeAt(index)))
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package mempool
 
 import (
+	"bytes"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -33,8 +35,8 @@ func TestFirmsWhoseRowsFailYieldToTheOthers(t *testing.T) {
 	if work := buildContendedBlock(t, healthy, failing, failing); work[0] < testBudget*3/4 || work[1] == 0 {
 		t.Errorf("the firms have the work %v, expected 80%% of %d for firm 0, and some for each other", work, testBudget)
 	}
-	if work := buildContendedBlock(t, failing); work[0] < testBudget*2/5 || work[0] > testBudget/2 {
-		t.Errorf("a failing firm alone has the work %d, expected up to half of %d", work[0], testBudget)
+	if work := buildContendedBlock(t, failing); work[0] < testBudget/10 || work[0] > testBudget/8 {
+		t.Errorf("a failing firm alone has the work %d, expected a tenth to an eighth of %d", work[0], testBudget)
 	}
 }
 
@@ -48,5 +50,31 @@ func TestFailingRowsDoNotLowerTheWeightOfAdminActions(t *testing.T) {
 	if weights[0].addStatuses(statuses); !weights.getShareWeight(shareKey{}).isFailing || weights.getShareWeight(shareKey{isAdmin: true}) != expected {
 		t.Errorf("the weights are %+v and %+v, expected failing transfers, and %+v for admin actions",
 			weights.getShareWeight(shareKey{}), weights.getShareWeight(shareKey{isAdmin: true}), expected)
+	}
+}
+
+func TestBacklogOfFailingFirmsTakesNoSpaceFromTheOthers(t *testing.T) {
+	failing := firmRecord{powerWeight: weightScale / 8, failedRowCount: 9000}
+	weights := firmWeights{{powerWeight: weightScale / 8}, {powerWeight: weightScale / 2}, failing, failing}
+	held := usage{costs: map[origin]types.Work{}}
+	for firm, cost := range []types.Work{testBudget / 2, testBudget / 10, testBudget, testBudget} {
+		held.addEntry(&entry{origin: origin{firm: types.FirmID(firm)}, cost: cost})
+	}
+	if hasSpace := held.newSpaceTest(testBudget, weights); !hasSpace(origin{firm: 0}) || hasSpace(origin{firm: 2}) {
+		t.Errorf("firm 0 has space = %t and the failing firm 2 = %t, expected true and false", hasSpace(origin{firm: 0}), hasSpace(origin{firm: 2}))
+	}
+}
+
+func TestOnlyAcceptedRowsEndTheFailingOfAFirm(t *testing.T) {
+	node := newCluster(t, 3, 0).nodes[0]
+	node.weights = firmWeights{{failedRowCount: types.MaxBatchTransfers}}
+	for range 100 {
+		node.HandleResults(new(ledger.Results), []ledger.Firm{{}})
+	}
+	if !node.weights.getWeight(0, false).isFailing {
+		t.Error("the firm is not failing after 100 blocks without its rows")
+	}
+	if node.weights[0].addStatuses(bytes.Repeat([]byte{byte(types.StatusSettled)}, types.MaxBatchTransfers)); node.weights.getWeight(0, false).isFailing {
+		t.Error("the firm is failing after as many settled rows as failed ones")
 	}
 }
