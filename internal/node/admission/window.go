@@ -21,6 +21,9 @@ const (
 	// maxHeightStretch is the duration of a height, relative to an unloaded one, above which its commit is late. It is below
 	// 1 + minHeadroomRatio, so a lasting overload keeps the headroom at its minimum.
 	maxHeightStretch = 1.1
+	// A faulty proposer delays a height without load. So a late commit with less than maxExcusedRateRatio of the recent peak rate
+	// leaves the headroom as it is. An overload can lower the rate too, so only maxExcusedCount do so between two timely commits.
+	maxExcusedRateRatio, maxExcusedCount = 2.0 / 3, 4
 	// minHeightTime keeps the target delay of a chain with short intervals above the fixed costs of a height.
 	minHeightTime = time.Second
 	// Rates are means over rateBlockCount blocks.
@@ -52,7 +55,9 @@ type window struct {
 	samples            []blockSample
 	// headroomFraction, at most 1, is the part of getMaxHeadroom that remains.
 	headroomFraction float64
-	wasLate          bool
+	// wasLate says that a late commit has lowered the headroom since the last timely one, and excusedCount counts those that have not.
+	wasLate      bool
+	excusedCount int
 	// busiestWorkRate is the mean of the busiest firm, and latestWorkRate the highest rate of a firm in the latest block.
 	busiestWorkRate, latestWorkRate float64
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
@@ -102,13 +107,23 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 	isLate := delay > w.getTargetDelay() || sample.duration.Seconds() > maxHeightStretch*w.getHeightTime().Seconds()
 	switch {
 	case !isLate:
-		w.headroomFraction *= 2
+		w.headroomFraction, w.wasLate, w.excusedCount = 2*w.headroomFraction, false, 0
+	case w.excusedCount < maxExcusedCount && w.isBelowPeakRate(sample):
+		w.excusedCount++
 	case w.wasLate:
 		w.headroomFraction /= headroomDivisor
 	default:
-		w.headroomFraction /= 2
+		w.headroomFraction, w.wasLate = w.headroomFraction/2, true
 	}
-	w.wasLate, w.headroomFraction = isLate, min(max(w.headroomFraction, (float64(minHeadroom)+minHeadroomRatio*w.getBusiestWork())/w.getMaxHeadroom()), 1)
+	w.headroomFraction = min(max(w.headroomFraction, (float64(minHeadroom)+minHeadroomRatio*w.getBusiestWork())/w.getMaxHeadroom()), 1)
+}
+
+// isBelowPeakRate reports whether a recent height has committed so much more work a second that load does not explain the delay of sample.
+func (w *window) isBelowPeakRate(sample blockSample) bool {
+	getRate := func(sample blockSample) float64 {
+		return float64(sample.work) / max(sample.duration, w.interval).Seconds()
+	}
+	return slices.ContainsFunc(w.samples, func(other blockSample) bool { return getRate(sample) < maxExcusedRateRatio*getRate(other) })
 }
 
 func (w *window) getLatestSamples(count int) []blockSample {

@@ -31,6 +31,10 @@ func TestLoadBelowCapacityIsNotThrottled(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			n.clients[0], n.getProposerDelay = newSteadyClient(0, 0, 15_000), func() time.Duration { return time.Duration(random.IntN(10)/7) * time.Second / 2 }
 		},
+		"30% lost turns": func(n *modelNetwork) {
+			random := rand.New(rand.NewPCG(1, 2))
+			n.clients[0], n.getProposerDelay = newSteadyClient(0, 0, 15_000), func() time.Duration { return time.Duration(random.IntN(10)/7) * time.Second }
+		},
 		"slow heights": func(n *modelNetwork) {
 			n.clients[0], n.decisionTime = newStepClient(0, 10*time.Second, 15_000), 2*time.Second
 		},
