@@ -1,5 +1,7 @@
 package limits
 
+import "cmp"
+
 // The buffers of the data path, in units of Machine.GetBufferUnit. They are ceilings, which only a backlog reaches.
 const (
 	// PoolUnits is shared between a node's parents. One parent's share is about twice what a root relays.
@@ -15,8 +17,8 @@ const (
 	MinBufferUnit = 16 << 20
 	// bufferUnitPerCore holds a second of what one core sustains beside the API and the indexes.
 	bufferUnitPerCore = 8 << 20
-	// minInitialWork is about what half a core checks in a second, and initialWorkPerCore is added for each core beyond two.
-	minInitialWork, initialWorkPerCore = 400_000, 200_000
+	// initialWorkPerCore is about what a core checks in a second. An unknown machine is assumed to have two.
+	initialWorkPerCore = 200_000
 )
 
 // Machine sizes a node's jobs and buffers. The zero value is the smallest one, and no consensus rule depends on it.
@@ -37,5 +39,5 @@ func (m Machine) GetBufferUnit(maxBlockBytes uint64) int {
 
 // GetInitialWork returns the block work that a node assumes it can check, until it has measured that.
 func (m Machine) GetInitialWork() uint64 {
-	return uint64(minInitialWork + initialWorkPerCore*max(m.CoreCount-2, 0))
+	return uint64(initialWorkPerCore * cmp.Or(m.CoreCount, 2))
 }
