@@ -21,9 +21,12 @@ const (
 	// maxHeightStretch is the duration of a height, relative to an unloaded one, above which its commit is late. It is below
 	// 1 + minHeadroomRatio, so a lasting overload keeps the headroom at its minimum.
 	maxHeightStretch = 1.1
-	// A faulty proposer delays a height without load. So a late commit with less than maxExcusedRateRatio of the recent peak rate
-	// leaves the headroom as it is. An overload can lower the rate too, so only maxExcusedCount do so between two timely commits.
-	maxExcusedRateRatio, maxExcusedCount = 2.0 / 3, 4
+	// The chain has spare capacity if a recent height had over minSpareFactor times its rate. The window then grows by that
+	// factor, up to maxSpareFactor, so that it does not keep blocks small after faulty turns, or at the end of a burst.
+	minSpareFactor, maxSpareFactor = 1.5, 3
+	// Load does not explain a late commit with spare capacity, so that leaves the headroom as it is. An overload can lower the
+	// rate too, so only maxExcusedCount do so between two timely commits.
+	maxExcusedCount = 4
 	// minHeightTime keeps the target delay of a chain with short intervals above the fixed costs of a height.
 	minHeightTime = time.Second
 	// Rates are means over rateBlockCount blocks.
@@ -58,7 +61,7 @@ type window struct {
 	// wasLate says that a late commit has lowered the headroom since the last timely one, and excusedCount counts those that have not.
 	wasLate      bool
 	excusedCount int
-	// busiestWorkRate is the mean of the busiest firm, and latestWorkRate the highest rate of a firm in the latest block.
+	// busiestWorkRate is the mean of the busiest firm times the spare factor, and latestWorkRate the highest rate of a firm in the latest block.
 	busiestWorkRate, latestWorkRate float64
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
 	localFractions map[types.FirmID]float64
@@ -108,7 +111,7 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 	switch {
 	case !isLate:
 		w.headroomFraction, w.wasLate, w.excusedCount = 2*w.headroomFraction, false, 0
-	case w.excusedCount < maxExcusedCount && w.isBelowPeakRate(sample):
+	case w.excusedCount < maxExcusedCount && w.getSpareFactor(w.getWorkRate(sample)) > 1:
 		w.excusedCount++
 	case w.wasLate:
 		w.headroomFraction /= headroomDivisor
@@ -118,12 +121,20 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 	w.headroomFraction = min(max(w.headroomFraction, (float64(minHeadroom)+minHeadroomRatio*w.getBusiestWork())/w.getMaxHeadroom()), 1)
 }
 
-// isBelowPeakRate reports whether a recent height has committed so much more work a second that load does not explain the delay of sample.
-func (w *window) isBelowPeakRate(sample blockSample) bool {
-	getRate := func(sample blockSample) float64 {
-		return float64(sample.work) / max(sample.duration, w.interval).Seconds()
+func (w *window) getWorkRate(sample blockSample) float64 {
+	return float64(sample.work) / max(sample.duration, w.interval).Seconds()
+}
+
+// getSpareFactor returns the highest rate of a recent height divided by workRate, or 1 if workRate may be all that the chain can do.
+func (w *window) getSpareFactor(workRate float64) float64 {
+	var peakRate float64
+	for _, sample := range w.samples {
+		peakRate = max(peakRate, w.getWorkRate(sample))
 	}
-	return slices.ContainsFunc(w.samples, func(other blockSample) bool { return getRate(sample) < maxExcusedRateRatio*getRate(other) })
+	if peakRate <= minSpareFactor*workRate {
+		return 1
+	}
+	return min(peakRate/workRate, maxSpareFactor)
 }
 
 func (w *window) getLatestSamples(count int) []blockSample {
@@ -161,9 +172,14 @@ func (w *window) updateRates() {
 	// A node that catches up commits faster than the chain did.
 	duration = max(duration, time.Duration(len(w.getLatestSamples(rateBlockCount)))*w.interval)
 	w.busiestWorkRate, w.latestWorkRate, w.localFractions = 0, 0, map[types.FirmID]float64{}
+	var totalWorkRate float64
+	for _, sample := range w.getLatestSamples(rateBlockCount) {
+		totalWorkRate += float64(sample.work) / duration.Seconds()
+	}
 	for _, work := range workByFirm {
 		w.busiestWorkRate = max(w.busiestWorkRate, float64(work)/duration.Seconds())
 	}
+	w.busiestWorkRate *= w.getSpareFactor(totalWorkRate)
 	latest, latestWorkByFirm := &w.samples[len(w.samples)-1], map[types.FirmID]types.Work{}
 	for key, work := range latest.workByRoute {
 		latestWorkByFirm[key.firm] += work
