@@ -48,8 +48,11 @@ func (c *Cluster) sendToProposerSiteOnly(sender *Node, period time.Duration) {
 			return
 		}
 		view, transfers, debit := sender.State.GetView(), make([]types.Transfer, 1000), types.AccountID(sender.Firm)
+		// The rows settle, because blocks take few of a firm whose rows fail.
+		credit := debit + types.AccountID(len(c.Chain.Genesis.Firms))
 		for index := range transfers {
-			transfers[index] = types.Transfer{Debit: debit, Credit: debit + types.AccountID(len(c.Chain.Genesis.Firms)), Amount: 1, Reference: fmt.Sprintf("%024d-%04d", c.GetTime(), index)}
+			transfers[index] = types.Transfer{Debit: debit, Credit: credit, Amount: 1, Reference: fmt.Sprintf("%024d-%04d", c.GetTime(), index)}
+			debit, credit = credit, debit
 		}
 		const messageVersion = 3
 		bundle := c.signBundle(sender, c.Chain.SignTransfers(view.GetHeight()-1, transfers...)).Bytes
