@@ -11,8 +11,8 @@ const (
 	// A firm's weight is its part of the power in units of 1/weightScale, plus an equal part of 1/equalWeightDivisor.
 	weightScale, equalWeightDivisor = 1 << 16, 4
 	// A firm is failing while most of its recent rows have failed. Its weight is then divided by failingDivisor. Beyond their
-	// shares, all such firms together can fill 1/failingDivisor of a window or a block, while half of it is free. That costs no goodput.
-	failingDivisor = 8
+	// shares, all such firms together can fill 1/failingFreeDivisor of a window or a block, while half of it is free. That costs no goodput.
+	failingDivisor, failingFreeDivisor = 8, 16
 	// Each block with rows of a firm multiplies its row counts by rowDecay, so a pause does not end its failing.
 	// Every firm is assumed to have priorRowCount accepted rows.
 	rowDecay, priorRowCount = 0.9, 256
@@ -37,7 +37,7 @@ func (s costSum) addCost(cost types.Work, owner weight) costSum {
 // fitsFreeCost reports whether owner may raise a sum to s without regard to its share of limit.
 func (s costSum) fitsFreeCost(limit types.Work, owner weight) bool {
 	if owner.isFailing {
-		return s.failingCost <= limit/failingDivisor && s.totalCost <= limit/2
+		return s.failingCost <= limit/failingFreeDivisor && s.totalCost <= limit/2
 	}
 	return s.totalCost-s.failingCost <= limit
 }
