@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -18,6 +19,7 @@ func newStepClient(rowRateBefore float64, stepTime time.Duration, rowRateAfter f
 }
 
 func TestLoadBelowCapacityIsNotThrottled(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, configure := range map[string]func(*modelNetwork){
 		"cold start":     func(*modelNetwork) {},
 		"fivefold step":  func(n *modelNetwork) { n.clients[0] = newStepClient(20_000, 10*time.Second, 100_000) },
@@ -55,6 +57,7 @@ func TestLoadBelowCapacityIsNotThrottled(t *testing.T) {
 }
 
 func TestOverloadWaitsAtItsSources(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const rowCapacity, duration = 15_000, 90 * time.Second
 	for name, testCase := range map[string]struct{ clientCount, firmCount, nodeCount int }{
 		"one client": {1, 1, 1}, "a firm at each node": {16, 16, 16}, "one firm at many nodes": {16, 1, 16},
@@ -103,6 +106,7 @@ func TestWindowDoublesInEachHeightOfALargeStep(t *testing.T) {
 }
 
 func TestFailedMachinesDoNotThrottleALoadBelowCapacity(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const failureTime = 10 * time.Second
 	for name, cutDelays := range map[string]map[int]time.Duration{
 		"no lost round": nil, "one lost round": {11: 2 * time.Second}, "two heights": {11: time.Second, 12: time.Second},
@@ -129,6 +133,19 @@ func TestFailedMachinesDoNotThrottleALoadBelowCapacity(t *testing.T) {
 		}
 		if t.Logf("%s: slowest batch without and with the gate: %v", name, latencies); latencies[1] > latencies[0]*11/10 {
 			t.Errorf("%s: the gate raises the slowest batch from %v to %v, expected at most 10%% more", name, latencies[0], latencies[1])
+		}
+	}
+}
+
+func TestWindowGrowsWithTheSpareCapacityOfTheChain(t *testing.T) {
+	for _, test := range []struct{ peakWork, expectedSize types.Work }{{12_000, 6000}, {25_000, 15_000}, {100_000, 18_000}} {
+		late := window{interval: time.Second, headroomFraction: 1}
+		late.addBlock(blockSample{duration: time.Second, work: test.peakWork}, 0)
+		for range 12 {
+			late.addBlock(blockSample{duration: time.Second, work: 10_000, workByRoute: map[route]types.Work{{firm: 0}: 5000, {firm: 1}: 5000}}, 2*time.Second)
+		}
+		if size := late.getSize(); size < test.expectedSize || size > test.expectedSize+2*minHeadroom {
+			t.Errorf("the size is %d after a peak of %d, expected about %d", size, test.peakWork, test.expectedSize)
 		}
 	}
 }
