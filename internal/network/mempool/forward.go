@@ -120,7 +120,10 @@ func (f *forwarder) getQueue(key shareKey) *submissionQueue {
 	return f.queues[index]
 }
 
-func (f *forwarder) removeSubmission(removed *entry) {
+func (f *forwarder) removeSubmission(removed *entry, now time.Duration) {
+	if state := removed.submission; state.echo.height > 0 {
+		state.queue.lastCommitDelay = now - state.echo.time
+	}
 	removed.submission.allLink.removeFromList()
 	removed.submission.stateLink.removeFromList()
 	removed.submission.setFlightBytes(0)

@@ -34,6 +34,18 @@ type retryState struct {
 	probeTime    time.Duration
 	// progressTimes holds when each tree last delivered the oldest bundle in flight. Until then the later ones were only queued.
 	progressTimes [overlay.TreeCount]time.Duration
+	// deliveredSendTimes holds the latest first attempt that each tree has delivered. A root relays in order, so earlier ones are lost.
+	deliveredSendTimes [overlay.TreeCount]time.Duration
+	// lastCommitDelay is the time from the echo of the last removed bundle to its removal.
+	lastCommitDelay time.Duration
+}
+
+// getCommitDelay returns how long the bundles that the trees have delivered wait for a block.
+func (q *submissionQueue) getCommitDelay(now time.Duration) time.Duration {
+	if oldest := q.echoed.getFront(); oldest != nil {
+		return max(q.lastCommitDelay, now-oldest.submission.echo.time)
+	}
+	return q.lastCommitDelay
 }
 
 func (m *Mempool) getEchoTimeout() time.Duration {
@@ -66,6 +78,7 @@ func (m *Mempool) handleEcho(own *entry) {
 	}
 	// The echo of a retried bundle may be that of any attempt.
 	if state.attemptCount == 1 {
+		queue.deliveredSendTimes[state.tree] = max(queue.deliveredSendTimes[state.tree], state.sendTime)
 		m.forwarder.echoTime += (min(state.echo.time-state.sendTime, time.Second) - m.forwarder.echoTime) / 8
 	}
 }
@@ -88,22 +101,27 @@ func (m *Mempool) scheduleRetries() {
 // retryLostBundles sends the bundles that have not come back to their next trees, the oldest first.
 func (m *Mempool) retryLostBundles(queue *submissionQueue) {
 	now, timeout := m.getNow(), m.getEchoTimeout()
-	// The roots hold a backlog back, but every commit lets them relay some. So only a tree that delivers none of it has lost it.
+	// The roots hold a backlog back, so there a timeout pays for a retry only if blocks would take the bundle.
+	needsProofOfLoss := false
 	if m.hasBacklog(queue) {
-		timeout = max(timeout, time.Duration(minBacklogIntervals*getPeriod(m.view.Parameters.GetBlockInterval())*float64(time.Second)))
+		backlogTime := minBacklogIntervals * max(m.view.Parameters.GetBlockInterval(), minPeriod)
+		timeout, needsProofOfLoss = max(timeout, backlogTime), queue.getCommitDelay(now) > backlogTime*3/4
 	}
 	for queue.retryBytes > 0 || now >= queue.probeTime {
 		var lost *entry
+		isProbe := func(candidate *submission) bool {
+			return queue.retryBytes == 0 || (needsProofOfLoss && candidate.sendTime >= queue.deliveredSendTimes[candidate.tree])
+		}
 		for tree := range queue.inFlight {
 			if front := queue.inFlight[tree].getFront(); front != nil && now >= max(front.submission.sendTime, queue.progressTimes[tree])+timeout &&
-				(lost == nil || front.submission.sendTime < lost.submission.sendTime) {
+				(now >= queue.probeTime || !isProbe(front.submission)) && (lost == nil || front.submission.sendTime < lost.submission.sendTime) {
 				lost = front
 			}
 		}
 		if lost == nil {
 			return
 		}
-		if queue.retryBytes == 0 {
+		if isProbe(lost.submission) {
 			queue.probeTime, queue.backoffCount = now+timeout<<queue.backoffCount, min(queue.backoffCount+1, maxBackoffCount)
 		}
 		queue.retryBytes = max(queue.retryBytes-len(lost.Bytes), 0)

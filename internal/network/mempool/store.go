@@ -130,7 +130,7 @@ func (m *Mempool) removeEntry(removed *entry) {
 		m.store.relayed.removeEntry(removed)
 	}
 	if removed.submission != nil {
-		m.forwarder.removeSubmission(removed)
+		m.forwarder.removeSubmission(removed, m.getNow())
 	}
 	m.store.removeFromReceived(removed)
 	removed.offerLink.removeFromList()
