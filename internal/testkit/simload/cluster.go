@@ -57,6 +57,8 @@ type Node struct {
 	TakesNoLoad bool
 	// pending holds the batches that were submitted here and have no confirm certificate here yet.
 	pending []*submission
+	// rowCount counts the rows that were submitted here.
+	rowCount int
 	// messageCount counts the messages sent and received.
 	messageCount int
 	pairingCount int

@@ -101,6 +101,11 @@ func (c *Cluster) drawEntryNode() *Node {
 func (c *Cluster) submitBatch(entry *Node, transferCount int, isQuiet bool) {
 	transfers := make([]types.Transfer, transferCount)
 	debit, credit := types.AccountID(entry.Firm), types.AccountID(entry.Firm)+types.AccountID(len(c.Chain.Genesis.Firms))
+	// Batches of an odd size would otherwise empty the first account.
+	if entry.rowCount%2 == 1 {
+		debit, credit = credit, debit
+	}
+	entry.rowCount += transferCount
 	for index := range transfers {
 		c.referenceCount++
 		transfers[index] = types.Transfer{Debit: debit, Credit: credit, Amount: 1, Reference: fmt.Sprintf("%0*X", referenceLength, c.referenceCount)}
