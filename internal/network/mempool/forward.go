@@ -122,7 +122,7 @@ func (f *forwarder) getQueue(key shareKey) *submissionQueue {
 
 func (f *forwarder) removeSubmission(removed *entry, now time.Duration) {
 	if state := removed.submission; state.echo.height > 0 {
-		state.queue.lastCommitDelay = now - state.echo.time
+		state.queue.commitDelay = now - state.echo.time
 	}
 	removed.submission.allLink.removeFromList()
 	removed.submission.stateLink.removeFromList()

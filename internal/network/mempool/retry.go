@@ -34,18 +34,8 @@ type retryState struct {
 	probeTime    time.Duration
 	// progressTimes holds when each tree last delivered the oldest bundle in flight. Until then the later ones were only queued.
 	progressTimes [overlay.TreeCount]time.Duration
-	// deliveredSendTimes holds the latest first attempt that each tree has delivered. A root relays in order, so earlier ones are lost.
-	deliveredSendTimes [overlay.TreeCount]time.Duration
-	// lastCommitDelay is the time from the echo of the last removed bundle to its removal.
-	lastCommitDelay time.Duration
-}
-
-// getCommitDelay returns how long the bundles that the trees have delivered wait for a block.
-func (q *submissionQueue) getCommitDelay(now time.Duration) time.Duration {
-	if oldest := q.echoed.getFront(); oldest != nil {
-		return max(q.lastCommitDelay, now-oldest.submission.echo.time)
-	}
-	return q.lastCommitDelay
+	// commitDelay is the time from the echo of the last removed bundle to its removal.
+	commitDelay time.Duration
 }
 
 func (m *Mempool) getEchoTimeout() time.Duration {
@@ -78,7 +68,6 @@ func (m *Mempool) handleEcho(own *entry) {
 	}
 	// The echo of a retried bundle may be that of any attempt.
 	if state.attemptCount == 1 {
-		queue.deliveredSendTimes[state.tree] = max(queue.deliveredSendTimes[state.tree], state.sendTime)
 		m.forwarder.echoTime += (min(state.echo.time-state.sendTime, time.Second) - m.forwarder.echoTime) / 8
 	}
 }
@@ -101,27 +90,27 @@ func (m *Mempool) scheduleRetries() {
 // retryLostBundles sends the bundles that have not come back to their next trees, the oldest first.
 func (m *Mempool) retryLostBundles(queue *submissionQueue) {
 	now, timeout := m.getNow(), m.getEchoTimeout()
-	// The roots hold a backlog back, so there a timeout pays for a retry only if blocks would take the bundle.
-	needsProofOfLoss := false
+	// The roots hold a backlog back while blocks are slow to take it. Otherwise a tree that delivers none of it has lost it.
 	if m.hasBacklog(queue) {
-		backlogTime := minBacklogIntervals * max(m.view.Parameters.GetBlockInterval(), minPeriod)
-		timeout, needsProofOfLoss = max(timeout, backlogTime), queue.getCommitDelay(now) > backlogTime*3/4
+		period := max(m.view.Parameters.GetBlockInterval(), minPeriod)
+		if queue.commitDelay > period*3/2 {
+			queue.retryBytes = 0
+		} else {
+			timeout = max(timeout, minBacklogIntervals*period)
+		}
 	}
 	for queue.retryBytes > 0 || now >= queue.probeTime {
 		var lost *entry
-		isProbe := func(candidate *submission) bool {
-			return queue.retryBytes == 0 || (needsProofOfLoss && candidate.sendTime >= queue.deliveredSendTimes[candidate.tree])
-		}
 		for tree := range queue.inFlight {
 			if front := queue.inFlight[tree].getFront(); front != nil && now >= max(front.submission.sendTime, queue.progressTimes[tree])+timeout &&
-				(now >= queue.probeTime || !isProbe(front.submission)) && (lost == nil || front.submission.sendTime < lost.submission.sendTime) {
+				(lost == nil || front.submission.sendTime < lost.submission.sendTime) {
 				lost = front
 			}
 		}
 		if lost == nil {
 			return
 		}
-		if isProbe(lost.submission) {
+		if queue.retryBytes == 0 {
 			queue.probeTime, queue.backoffCount = now+timeout<<queue.backoffCount, min(queue.backoffCount+1, maxBackoffCount)
 		}
 		queue.retryBytes = max(queue.retryBytes-len(lost.Bytes), 0)
