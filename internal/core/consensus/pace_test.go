@@ -100,3 +100,21 @@ func TestProposerReportsOnlyAfterTheAnnouncementsHadTime(t *testing.T) {
 		t.Errorf("report is %v, expected the missing validators %x", report, expected)
 	}
 }
+
+// The parent arrived early and took 700 ms to decide, and this node's bucket is nearly empty.
+func TestVoterWaitsForTheTokenOfABucketThatTrailsItsOwn(t *testing.T) {
+	h, _ := newHarnessAtHeight(t, func(h *harness) bool {
+		return h.view.PredictNextProposer(0) != h.self && h.view.GetProposer(0) != h.self
+	})
+	parent := h.newBlock(1, 0)
+	h.propose(parent, 0)
+	h.now = tokenPeriod + 700*time.Millisecond
+	enteredAt := h.now
+	h.enterView(h.newNextView(), parent.Header.GetStatement(types.Precommit, 0))
+	for !slices.Contains(h.tickAtDeadline(), "complaint") {
+		h.deliver(h.view.GetProposer(0), &consensus.PositionResponse{Position: h.machine.GetPosition()}) // The proposer answers probes.
+	}
+	if h.now < enteredAt+tokenPeriod {
+		t.Errorf("complained %v after the entry into the height, expected at least %v", h.now-enteredAt, tokenPeriod)
+	}
+}

@@ -260,3 +260,18 @@ func TestEquivocationAfterAFloodIsNotDelayedByLaterTrafficOrShortBlocks(t *testi
 		t.Error("the offense is not committed after 20 heights")
 	}
 }
+
+// The accomplice has used up the budget of the flood log, so only the offender's own burst reaches the pair in time.
+func TestFloodOfAnAccompliceDelaysNoEquivocationBetweenInvalidVotes(t *testing.T) {
+	cluster := newTestCluster(t, 7, defaults, 5, 6)
+	cluster.observe(1, 5, cluster.forgeConflictingVotes(20_000, 5, 100)...)
+	cluster.runToHeight(cluster.getTip() + 3)
+	prevote := cluster.getNextPrevote(1)
+	flood := cluster.forgeVotes(2000, 6, func(number int) types.Statement { return withNumberedValue(prevote, number) })
+	cluster.observe(1, 6, slices.Insert(flood, len(flood)-200, cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6))...)
+	offense := newOffense(6, prevote.Height, types.Equivocation)
+	cluster.expectCommit(offense)
+	if delay := cluster.commitHeights[offense] - prevote.Height; delay > 2 {
+		t.Errorf("the offense was committed after %d heights, expected at most 2", delay)
+	}
+}

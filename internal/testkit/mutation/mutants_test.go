@@ -58,7 +58,7 @@ var mutants = []mutant{
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
 	{"action executes after its deadline", "./internal/core/consensus", []patch{{acceptanceFile, "return deadline != 0 &&", "return false &&"}}},
-	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "rebuiltHash != part.hash", "false"}}},
+	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "rebuiltHash != part.hash", "rebuiltHash != part.hash && false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{acceptanceFile, "return check.OmitsEvidence &&", "return false &&"}}},
 
 	{"votes of a distrusted peer are not compared", simulator, []patch{
@@ -68,6 +68,7 @@ var mutants = []mutant{
 	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},
 	{"votes are checked in order of arrival", evidenceService, []patch{{"internal/network/evidencenet/vote_buffers.go", "q.balance < 0 {", "false {"}}},
 	{"queue ends share by count", evidenceService, []patch{{voteCheckerFile, "return tokens - sender", "return 1 + 0*tokens*sender"}}},
+	{"floods are not flagged", evidenceService, []patch{{voteCheckerFile, "c.floods.flagPeer(observations[index].Source, now)", ""}}},
 	{"own conflicting votes have no larger burst", evidenceService, []patch{{"internal/network/evidencenet/scheduler.go", "ownShare = 16", "ownShare = 1"}}},
 	{"full queue drops the newest vote", evidenceService, []patch{{"internal/network/evidencenet/vote_buffers.go", "len(elements) / 2", "len(elements) - 1"}}},
 	{"evicted votes are never checked", evidenceRules, []patch{{"internal/core/evidence/detector.go", "evicted.IsEvicted = true", ""}}},

@@ -40,7 +40,7 @@ var scheduleMutants = []mutant{
 	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && t.getNow()-t.polls[index].startedAt >= minPresenceWait", ""}}},
 
 	{"lagging proposer gets no time", consensusPackage, []patch{{timersFile, "recoveredAt, t.pacer.getTrailingTokenTime(recoveredAt)+stepTime", "0*recoveredAt"}}},
-	{"voters ignore a trailing bucket", simulator, []patch{{timersFile, "max(latestAt, t.pacer.getTrailingTokenTime(now))", "latestAt"}}},
+	{"voters ignore a trailing bucket", consensusPackage, []patch{{timersFile, "max(latestAt, t.pacer.getTrailingTokenTime(now))", "latestAt"}}},
 	{"lagging proposer gets no time for its token", simulator, []patch{{timersFile, ", t.pacer.getTrailingTokenTime(recoveredAt)+stepTime", ""}}},
 	{"deferred proposal counts from its replay", simulator, []patch{{candidatesFile, " - s.messageAge", ""}}},
 	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{timersFile, "latestAt; !isFirstHeight", "latestAt; false"}}},
