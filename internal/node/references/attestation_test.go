@@ -147,7 +147,7 @@ func TestServerAttestsNothingWithoutTheReferenceFile(t *testing.T) {
 	}
 }
 
-func TestSilentOwnValidatorDelaysOnlyTheFirstAttestation(t *testing.T) {
+func TestSilentOwnValidatorDelaysOnlyTheFirstAttestationAfterAResponse(t *testing.T) {
 	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: testFirmCount, Protocol: types.Protocol4})
 	batches := []*types.Batch{fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a"))}
 	network := &attesterNetwork{behaviors: [testFirmCount]attesterBehavior{staysSilent}}
@@ -161,10 +161,13 @@ func TestSilentOwnValidatorDelaysOnlyTheFirstAttestation(t *testing.T) {
 				t.Errorf("got %d attestations after %s, expected %d after %s", len(verdict.Attestations), time.Since(startTime), expectedCount, expectedDelay)
 			}
 		}
+		expectVerdict(0, 3)
+		network.behaviors[0] = attests
+		expectVerdict(0, 1)
+		network.behaviors[0] = staysSilent
 		expectVerdict(hedgeDelay, 3)
 		expectVerdict(0, 3)
 		network.behaviors[0] = attests
-		expectVerdict(0, 3) // The own validator is asked together with the others, and answers last.
 		expectVerdict(0, 1)
 	})
 }

@@ -130,6 +130,8 @@ type responders struct {
 	directory  *ledger.Directory
 	validators *types.ValidatorSet
 	rule       *types.WitnessRule
+	// hasBypassedOwnFirm says that a client has sent this node transfers of ownFirm, probably because it cannot reach that firm's nodes.
+	hasBypassedOwnFirm bool
 	// openCount requests have no response, and ownOpenCount of these went to ownFirm.
 	openCount, ownOpenCount int
 	answerCount             int

@@ -43,7 +43,7 @@ type Service struct {
 	queues  map[requester]map[queueKey]*peerQueue
 	// askTimes has, for each peer that has not responded since, when it was first asked.
 	askTimes map[transport.PeerID]time.Time
-	// responseTimes has when each validator last responded to an open request.
+	// responseTimes has when each validator last responded after it was asked.
 	responseTimes map[transport.PeerID]time.Time
 }
 
@@ -91,11 +91,13 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.askTimes, peer)
+	if _, isAsked := s.askTimes[peer]; isAsked {
+		delete(s.askTimes, peer)
+		s.responseTimes[peer] = time.Now()
+	}
 	if open := s.lookups[id]; open != nil {
 		if firm, isAsked := open.unansweredPeers[peer]; isAsked {
 			delete(open.unansweredPeers, peer)
-			s.responseTimes[peer] = time.Now()
 			open.responses <- response{peer: peer, firm: firm, isAnswer: kind == answerKind, body: body}
 		}
 	}

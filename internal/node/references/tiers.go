@@ -23,8 +23,8 @@ const (
 	largeSetTierSize = 32
 )
 
-// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own, unless one of those is silent; its
-// others, and the assigned nodes of enough other firms to decide; the remaining assigned nodes; and the other nodes, which may have
+// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own, unless one of those is silent or
+// all are in doubt; its others, and the assigned nodes of enough other firms to decide; the remaining assigned nodes; and the other nodes, which may have
 // kept an earlier assignment.
 func (s *Service) listTiers(count *responders) [][]*types.Validator {
 	directory, validators := count.directory, count.validators
@@ -46,12 +46,13 @@ func (s *Service) listTiers(count *responders) [][]*types.Validator {
 		}
 	}
 	var first []*types.Validator
-	if len(own) > 0 && !slices.ContainsFunc(own, s.isSilent) { // A firm's validators tend to fail together.
+	isDoubted := count.hasBypassedOwnFirm && !slices.ContainsFunc(own, func(validator *types.Validator) bool { return validator.NodeKey == s.self || !s.isUntried(validator) })
+	if len(own) > 0 && !isDoubted && !slices.ContainsFunc(own, s.isSilent) { // A firm's validators tend to fail together.
 		first, own = own[:1], own[1:]
 	}
 	witnesses := s.selectWitnesses(assigned, count.rule)
 	assigned = slices.DeleteFunc(assigned, func(validator *types.Validator) bool { return slices.Contains(witnesses, validator) })
-	tiers := [][]*types.Validator{first, append(witnesses, own...)}
+	tiers := [][]*types.Validator{first, append(own, witnesses...)}
 	for _, tier := range [][]*types.Validator{assigned, unassigned} {
 		if validators.GetCount() > transport.MaxDirectFanout {
 			tiers = slices.AppendSeq(tiers, slices.Chunk(tier, largeSetTierSize))

@@ -68,6 +68,28 @@ func TestOneSilentValidatorEndsTheWaitForItsFirm(t *testing.T) {
 	})
 }
 
+func TestFirmThatAClientHasBypassedIsAskedAloneOnlyAfterAResponse(t *testing.T) {
+	network := newScriptedNetwork(5*testFirmCount, map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused})
+	synctest.Test(t, func(t *testing.T) {
+		count := network.service.newResponders(0)
+		own := network.service.listTiers(&count)[0][0].NodeKey
+		count.hasBypassedOwnFirm = true
+		expectFirstTier := func(expectedCount int) {
+			t.Helper()
+			if first := network.service.listTiers(&count)[0]; len(first) != expectedCount {
+				t.Errorf("the first tier has %d validators, expected %d", len(first), expectedCount)
+			}
+		}
+		expectFirstTier(5 + 3)
+		// The witnesses were faster, so the request is closed.
+		network.service.askTimes[own] = time.Now()
+		network.service.HandleMessage(own, encodeHeader(declineKind, 1))
+		expectFirstTier(1)
+		time.Sleep(responseMemory + time.Millisecond)
+		expectFirstTier(5 + 3)
+	})
+}
+
 func TestLargeSetIsAskedInSmallTiers(t *testing.T) {
 	const firmCount, validatorCount = 40, 400
 	scripts := map[types.FirmID]script{}
