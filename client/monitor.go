@@ -85,7 +85,8 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 		isNeeded := slices.Contains(selected, n) || n.openRequestCount.Load() > 0 || n.needsProbe.Load() || (includesDownNodes && !n.isHealthy())
 		switch {
 		case !probe.startTime.IsZero():
-			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getSilenceLimit(n)-probeInterval/10 {
+			// A probe fits any congestion window, so it needs only one round trip.
+			if silence := time.Since(probe.startTime) - n.getRoundTrip(); silence >= c.pool.getSilenceLimit(n)-probeInterval/10 {
 				c.pool.markSilent(n)
 			}
 		case uploadDelay > slowProbeFactor*probeInterval && tickCount%slowProbeFactor != 0:
