@@ -49,7 +49,7 @@ type Client struct {
 	fork          atomic.Pointer[ForkError]
 	handleFork    sync.Once
 
-	// pendingRowCount rows have no result. activeRowCount of them are in the activeJobCount jobs that had no backlog.
+	// pendingRowCount rows have no result. activeRowCount of them had no backlog, and activeJobCount jobs are of kind lingerJob.
 	pendingRowCount atomic.Int64
 	activeJobCount  atomic.Int64
 	activeRowCount  atomic.Int64

@@ -322,7 +322,7 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 	d.markDone(batch)
 	a.node.receiptHeight.Store(uint64(header.Context.Height))
 	d.stalls.recordReceipts(a, &d.queue.commits, d.signingTime)
-	if !d.isBacklog {
+	if d.kind != backlogJob {
 		d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	}
 	d.rechecks = append(d.rechecks, d.finishBatch(result)...)

@@ -16,6 +16,9 @@ const (
 	maxJobRows = 8192
 	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
 	maxJobBatches = 1024
+	// So do burstRowCount rows, which fill TCP's initial window, once they have waited for burstLinger. On an idle link to a
+	// distant proposer, a larger bundle would take a further round trip. The time bounds the requests of a very busy firm.
+	burstRowCount, burstLinger = 10 << 10 / typicalRowBytes, 25 * time.Millisecond
 	// releaseInterval is the time between the looks at the windows of the firms with a backlog.
 	releaseInterval = 10 * time.Millisecond
 	// The deadlines of one job's entries differ by at most 1/deadlineSpreadDivisor of Options.Timeout.
@@ -38,6 +41,7 @@ type firmQueue struct {
 	// The remaining fields require the dispatcher's mutex. lingering has lingeringCount references, and goes to entries when the linger ends.
 	lingering, entries []*entry
 	lingeringCount     int
+	lingerStart        time.Time
 	// hasBacklog says that entries have had to wait.
 	hasBacklog bool
 }
@@ -107,16 +111,19 @@ func countEntriesBefore(entries []*entry, deadline time.Time) int {
 // dispatcher turns submitted entries into jobs. The entries of one linger period that need not wait form one job.
 // A firm with a backlog gets jobs of its own, so that it delays no other.
 type dispatcher struct {
-	lifetime  context.Context
-	options   *Options
-	queues    []*firmQueue
-	getLinger func() time.Duration
+	lifetime context.Context
+	options  *Options
+	queues   []*firmQueue
+	// getLinger returns the linger, and the part of it that slow nodes or a slow chain need.
+	getLinger func() (delay, backlogDelay time.Duration)
 	// startJob and failEntries must not block.
-	startJob    func(entries []*entry, isBacklog bool)
+	startJob    func(entries []*entry, kind jobKind)
 	failEntries func(entries []*entry, cause error)
 
 	mutex                     sync.Mutex
 	lingerTimer, releaseTimer *time.Timer
+	// backlogDelay is that of the latest linger.
+	backlogDelay time.Duration
 	// No entry lingers while suspensionCount is positive.
 	suspensionCount atomic.Int64
 }
@@ -129,11 +136,19 @@ func (d *dispatcher) addEntry(e *entry) error {
 		return context.Cause(d.lifetime)
 	}
 	q := e.queue
-	if q.lingering, q.lingeringCount = append(q.lingering, e), q.lingeringCount+e.countReferences(); q.lingeringCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) ||
-		d.suspensionCount.Load() > 0 {
-		d.dispatchLingeringEntries(q)
-	} else if d.lingerTimer == nil {
-		d.lingerTimer = time.AfterFunc(d.getLinger(), d.endLinger)
+	if len(q.lingering) == 0 {
+		q.lingerStart = time.Now()
+	}
+	q.lingering, q.lingeringCount = append(q.lingering, e), q.lingeringCount+e.countReferences()
+	switch {
+	case q.lingeringCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) || d.suspensionCount.Load() > 0:
+		d.dispatchLingeringEntries(lingerJob, q)
+	case q.lingeringCount >= burstRowCount && time.Since(q.lingerStart) >= max(burstLinger, d.options.Linger, d.backlogDelay):
+		d.dispatchLingeringEntries(burstJob, q)
+	case d.lingerTimer == nil:
+		var delay time.Duration
+		delay, d.backlogDelay = d.getLinger()
+		d.lingerTimer = time.AfterFunc(delay, d.endLinger)
 	}
 	return nil
 }
@@ -152,11 +167,11 @@ func (d *dispatcher) endLinger() {
 		d.lingerTimer.Stop()
 		d.lingerTimer = nil
 	}
-	d.dispatchLingeringEntries(d.queues...)
+	d.dispatchLingeringEntries(lingerJob, d.queues...)
 }
 
 // dispatchLingeringEntries and updateBacklog require the mutex.
-func (d *dispatcher) dispatchLingeringEntries(queues ...*firmQueue) {
+func (d *dispatcher) dispatchLingeringEntries(kind jobKind, queues ...*firmQueue) {
 	deadline := time.Now().Add(d.options.Timeout)
 	var shared []*entry
 	for _, q := range queues {
@@ -176,7 +191,7 @@ func (d *dispatcher) dispatchLingeringEntries(queues ...*firmQueue) {
 		}
 	}
 	if len(shared) > 0 {
-		d.startJob(shared, false)
+		d.startJob(shared, kind)
 	}
 }
 
@@ -208,7 +223,7 @@ func (d *dispatcher) releaseBacklogs() {
 func (d *dispatcher) startBacklogJobs(entries []*entry) {
 	for len(entries) > 0 {
 		count := min(1+countEntriesBefore(entries[1:], entries[0].deadline.Add(d.options.Timeout/deadlineSpreadDivisor)), maxJobRows)
-		d.startJob(entries[:count:count], true)
+		d.startJob(entries[:count:count], backlogJob)
 		entries = entries[count:]
 	}
 }

@@ -22,6 +22,18 @@ const (
 
 var errTooManyLookalikes = fmt.Errorf("the row waits until %d lookalikes of its reference have left the reference window", types.MaxLookalikes)
 
+// jobKind says what has started a job.
+type jobKind int
+
+const (
+	// lingerJob: the linger has ended.
+	lingerJob jobKind = iota
+	// burstJob: one firm has burstRowCount rows.
+	burstJob
+	// backlogJob: the entries have waited for a window, so that their blocks show no deadline.
+	backlogJob
+)
+
 // job takes the entries of one linger period to their results: check, sign, deliver, and check
 // again whatever did not execute. Each step owns its entries, and finishes them or hands them on.
 type job struct {
@@ -29,16 +41,15 @@ type job struct {
 	// ctx ends at Options.Timeout or with the client.
 	ctx       context.Context
 	startTime time.Time
-	// isBacklog says that the entries have waited for a window, so that their blocks show no deadline.
-	isBacklog bool
+	kind      jobKind
 	steps     sync.WaitGroup
 }
 
 // runJob returns once each of entries, which ascend by deadline, has its results.
-func (c *Client) runJob(entries []*entry, isBacklog bool) {
+func (c *Client) runJob(entries []*entry, kind jobKind) {
 	ctx, cancel := context.WithDeadlineCause(c.lifetime, entries[len(entries)-1].deadline, ErrTimeout)
 	defer cancel()
-	j := &job{Client: c, ctx: ctx, startTime: time.Now(), isBacklog: isBacklog}
+	j := &job{Client: c, ctx: ctx, startTime: time.Now(), kind: kind}
 	j.startEntries(entries)
 	j.steps.Wait()
 }
@@ -182,7 +193,7 @@ func (j *job) postponeEntries(entries []*entry) {
 	for _, e := range entries {
 		e.isDuplicate, e.delayCause, e.deadline = false, errTooManyLookalikes, deadline
 	}
-	j.steps.Go(func() { j.runJob(entries, true) })
+	j.steps.Go(func() { j.runJob(entries, backlogJob) })
 }
 
 // checkAtCurrentHeight checks entries again. A stale "unused" suffices for signing, because the chain checks the later

@@ -93,14 +93,17 @@ func (p *lingerPolicy) recordDeadline() {
 	p.offsets = append(p.offsets[max(0, len(p.offsets)+1-lingerSampleCount):], offset)
 }
 
-// getDelay returns the linger of a job whose first row arrives at now, while jobCount earlier
-// jobs with rowCount rows are unfinished.
-func (p *lingerPolicy) getDelay(now time.Time, jobCount, rowCount int64) time.Duration {
-	delay := max(min(p.getFreeDelay(now), p.maximum), p.minimum)
+// getDelay returns the linger of a job whose first row arrives at now.
+func (p *lingerPolicy) getDelay(now time.Time) time.Duration {
+	return max(min(p.getFreeDelay(now), p.maximum), p.minimum)
+}
+
+// getBacklogDelay returns the least linger while jobCount jobs and rowCount rows are unfinished.
+func getBacklogDelay(jobCount, rowCount int64) time.Duration {
 	if rowCount < minBusyRows {
-		return delay
+		return 0
 	}
-	return max(delay, min(time.Duration(jobCount)*lingerPerJob, maxBacklogLinger))
+	return min(time.Duration(jobCount)*lingerPerJob, maxBacklogLinger)
 }
 
 // getFreeDelay returns the linger that the predicted deadlines allow at now, or 0 without a prediction.

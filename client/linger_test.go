@@ -47,7 +47,7 @@ func simulateLinger(policy *lingerPolicy, firms ...simulatedFirm) (jobCount int,
 			}
 			return isConfirmed
 		})
-		jobStart := now.Add(policy.getDelay(now, 0, 0))
+		jobStart := now.Add(policy.getDelay(now))
 		if height := firms[0].getHeight(now); firms[0].getHeight(jobStart) > height && height > learningBlockCount {
 			worstLoss = max(worstLoss, getBlockTime(height).Add(-firms[0].lead).Sub(now))
 		}
@@ -89,7 +89,7 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	recordBlock(2, minBusyRows)
 	midInterval := recordBlock(3, 1)
 	requireDelay := func(name string, now time.Time, jobCount, rowCount int64, expected time.Duration) {
-		if actual := policy.getDelay(now, jobCount, rowCount); actual != expected {
+		if actual := max(policy.getDelay(now), getBacklogDelay(jobCount, rowCount)); actual != expected {
 			t.Errorf("linger is %s when %s, expected %s", actual, name, expected)
 		}
 	}

@@ -128,10 +128,11 @@ func (c *Client) initializeDispatcher() {
 	c.keylessQueue = newFirmQueue(nil, &c.pool.uploadDeadline, 1)
 	c.dispatcher = dispatcher{
 		lifetime: c.lifetime, options: &c.options, queues: []*firmQueue{c.keylessQueue}, startJob: c.startJob,
-		getLinger: func() time.Duration {
+		getLinger: func() (delay, backlogDelay time.Duration) {
 			// Nodes that answer slowly are short of CPU, and a request costs them as much as many rows.
 			busyDelay := min(time.Duration(c.pool.meanResponseTime.Load()), c.options.MaxLinger)
-			return max(c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load()), busyDelay)
+			backlogDelay = max(getBacklogDelay(c.activeJobCount.Load(), c.activeRowCount.Load()), busyDelay)
+			return max(c.linger.getDelay(time.Now()), backlogDelay), backlogDelay
 		},
 		failEntries: func(entries []*entry, cause error) {
 			c.tasks.Go(func() { c.failEntries(StatusUnknown, cause, entries...) })
@@ -142,17 +143,20 @@ func (c *Client) initializeDispatcher() {
 	}
 }
 
-// startJob does not count the job of a backlog, which would lengthen the linger of other firms.
-func (c *Client) startJob(entries []*entry, isBacklog bool) {
+// startJob does not count the jobs of one busy firm, which would lengthen the linger of other firms.
+func (c *Client) startJob(entries []*entry, kind jobKind) {
 	var jobCount, rowCount int64
-	if !isBacklog {
-		jobCount, rowCount = 1, int64(countRows(entries))
+	if kind != backlogJob {
+		rowCount = int64(countRows(entries))
+	}
+	if kind == lingerJob {
+		jobCount = 1
 	}
 	c.activeJobCount.Add(jobCount)
 	c.activeRowCount.Add(rowCount)
 	c.startMonitor.Do(func() { c.tasks.Go(c.monitorNodes) })
 	c.tasks.Go(func() {
-		c.runJob(entries, isBacklog)
+		c.runJob(entries, kind)
 		c.activeJobCount.Add(-jobCount)
 		c.activeRowCount.Add(-rowCount)
 	})
