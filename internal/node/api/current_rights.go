@@ -42,6 +42,8 @@ func mayOmitData(response connect.AnyResponse, err error) bool {
 // a firm, if the read barrier then shows that the node was behind.
 func (s *service) runWithCurrentRights(ctx context.Context, request connect.AnyRequest, run connect.UnaryFunc) (connect.AnyResponse, error) {
 	for isCurrent := false; ; {
+		// A run can end before it identifies the caller, as a canceled one does.
+		getCall(ctx).requiredCaller = nil
 		startHeight := s.History.GetHeight()
 		response, err := run(ctx, request)
 		if identified := getCall(ctx).requiredCaller; identified != nil && identified.hasChangedRights() {

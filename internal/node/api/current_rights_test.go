@@ -1,10 +1,17 @@
 package api
 
 import (
+	"bytes"
+	"context"
+	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
@@ -132,4 +139,27 @@ func TestInvalidAuditorKeyBlocksNoGroupOfACounterparty(t *testing.T) {
 	}
 	_, err = callMethod(governance.ListGroups, request, auditorToken, node.signFirmToken(3))
 	expectErrorCode(t, err, codePermissionDenied)
+}
+
+// The read must end, although connect no longer runs the method that would identify the caller again.
+func TestCanceledReadEndsAfterItsCallersRightsHaveChanged(t *testing.T) {
+	node := startLaggingNode(t)
+	node.setLaterKey(types.RoleRead, "add")
+	ctx, cancel := context.WithCancel(t.Context())
+	node.catchUp.Store(new(func() {
+		node.setLaterKey(0, "revoke")
+		cancel()
+		time.Sleep(200 * time.Millisecond) // The cancellation reaches the server.
+	}))
+	request := connect.NewRequest(&zuvarov1.GetAccountRequest{Id: 0})
+	request.Header().Set("Authorization", credential.FormatHeader(signToken(laterKeyNumber, node.getClaims("firm00"))))
+	if _, err := node.ledger.GetAccount(ctx, request); err == nil {
+		t.Fatal("the canceled read has an answer")
+	}
+	stacks := make([]byte, 1<<22)
+	for deadline := time.Now().Add(5 * time.Second); bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("runWithCurrentRights")); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("runWithCurrentRights still runs 5 s after its caller has canceled")
+		}
+	}
 }
