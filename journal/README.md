@@ -152,6 +152,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Measurements
 
 - [Protocol 4 on the reference cluster](reference-cluster.md)
+- [The reference cluster before release 0.5.0](release-runs.md)
 - [The baseline, and 200 validators on one machine](baseline.md)
 - [Figures of 0.3.0 and 0.4.0](figures-0.4.0.md). **Superseded** by [docs/performance.md](../docs/performance.md)
 - [The figures of 0.2.0](figures-0.2.0.md). **Superseded** by [docs/performance.md](../docs/performance.md)
