@@ -1,0 +1,29 @@
+# Attacks and bursts on a saturated machine
+
+**Problem.** With 200 validators on 32 cores at 15,000 transfers a second, `resource-exhaustion` had a p99 of 45 s, `mixed-attacks` 7.8 s, `withholding` 3.5 s,
+and a burst after a catch-up 11.1 s. The target is 3 s. None of those runs had been traced.
+
+**How we knew.** A temporary build logged, at every validator and commit, the block's settled and failed rows, the check time, the budget, the processor time, the admission window,
+and the age of the validator's own bundles: sent but not back down a tree, or back but in no block. Traced attacks lasted 60 s. Figures are single runs unless stated.
+
+That machine has little to spare. A validator has 160 ms of processor time a second, and the plain load takes 84. About 50 ms of that is fixed, and a further row costs 2.3 µs.
+
+## What the traces showed
+
+| Trace | Cause | Change | Gain by itself |
+|---|---|---|---|
+| With 50 validators, blocks held up to 168,000 failing rows beside a few thousand honest ones, and heights took 2 s | Failing firms could fill half of the budget, and the budget is two to four times what a crowded machine sustains | Together they get a sixteenth | `resource-exhaustion` had a p99 of 3.0 s with a first version of this and the window's change, and 3.2 s with an eighth, of which the first block was the slowest |
+| After 50 s, one block held 151,000 failing rows | A firm that is held to one bundle in 15 heights lost its record, which decayed at every height | It decays only in blocks with the firm's rows | The p99 of a second after the first four was at most 2.3 s, against 3.6 s |
+| Found by reading | The failing firms' waiting bundles filled a root's window and a proposer's lookahead, which held the others to their shares | They do not count against the others | Not measured |
+| An honest bundle's age rose by a second each second, to 30 s, while blocks were half empty | A saturated entry node took every timeout for a backlog at the roots, and resent one bundle for each. A faulty root had dropped them | It resends at full speed unless its delivered bundles wait over 1.5 s for a block | In a unit test, 205 of 240 lost bundles still waited after 8 blocks, and now none. `mixed-attacks`: 30 s to 12 s, with the two rows above |
+| Honest rows waited in the client while blocks were a third full | Late commits of faulty proposers removed the window's headroom | A late commit at under two thirds of the recent peak rate leaves it, up to four times in a row | In the gate's model, with 30% of the turns a second late: p99 3.5 s to 2.15 s, the same as without a gate |
+| The window then stayed at 5,000 to 8,000 for 12 s | It followed the busiest firm's own throttled rate | It is multiplied by the peak rate over the mean, if that exceeds 1.5, up to 3 | Its low point was 10,000, and the p99 that of a build whose window never shrinks: 12 s against 14 s |
+| The first block after two lost rounds held 176,000 failing rows, and its height took 8 s | A one-core node assumed the initial budget of two | 200,000 for each core | That block held 49,000, with the other changes |
+
+Under overload without faults, simulated goodput is unchanged: 26,300 to 26,900 a second against 26,800 to 27,100, for 16 validators at four times their capacity and three seeds.
+
+## What failed
+
+- **Resending every backlog after 2 s without progress,** and **taking a bundle for lost once a later one has come back.** A root under overload drops and reorders too. The second added a fifth to the entry nodes' traffic.
+- **A failing firm may fill only an eighth of the block's total.** Beside any real load it then got one bundle a block, so an honest firm whose rows had failed for a while could hardly recover.
+- **Wrong guess:** that the admission window prolongs a burst. A build whose window never shrinks had a p99 of 5.4 s, against 5.2 s. The wait only moved from the largest firms to all.
