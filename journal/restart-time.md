@@ -138,6 +138,9 @@ validators could vote in round 2, so the round needed nearly every one of them, 
 | 1 s; 1.5 s | 9, now 14 | 71 to 88%, now 83 to 100% | 2.07, now 2.14 s |
 | 2 s; 0.5 s | 10, now 9 | 67 to 83%, now 73 to 85% | 2.12, now 2.15 s |
 
+On the 40 machines, one real power loss with these changes and faster starts had its first commit after 4.75 s and the confirm certificate after 4.87 s, against the target of 4 s. Half of the validators had started after 2.1 s and nine tenths
+after 3.5 s, which is when round 1 began. 138 could vote in round 2, which was lost in 0.4 s, and round 3 took 0.7 s. With one run before and one after, the wait's own gain is not shown: the slowest starts now set the time.
+
 A recorded run with 24% of the power withholding its votes resumed only after 6.8 s. One honest validator was fenced through round 3, which so had no quorum, and as an unfiltered round awaited its decision timeout of 5 s.
 Up to three rounds above its own fence, a validator that has seen a timeout now ends a round without a polka as early as a filtered one (`TestRoundsThatALateFenceLeavesWithoutAQuorumEndEarly`).
 
