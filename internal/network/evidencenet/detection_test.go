@@ -171,3 +171,21 @@ func TestReturningValidatorProvesConflictsAmongThousandsOfOldVotes(t *testing.T)
 	}
 	cluster.expectNoLostRound(healHeight + 1)
 }
+
+// The signer bitmap of a statement means nothing outside the set under which it was verified.
+func TestStatementsVerifiedUnderAnotherSetNameNoValidatorOfThisOne(t *testing.T) {
+	const honest = 2
+	cluster := newTestCluster(t, 4, defaults, 3)
+	prevote := cluster.getNextPrevote(1)
+	droppedCount := cluster.getMetric(1, "dropped_statements_total")
+	for _, vote := range cluster.forgeVotes(2, honest, func(number int) types.Statement { return withNumberedValue(prevote, number) }) {
+		cluster.nodes[1].Evidence.Observe(getPeer(3), vote, types.Hash{1})
+	}
+	cluster.scheduler.RunFor(100 * time.Millisecond)
+	if pending := cluster.nodes[1].Evidence.ListPending(); len(pending) > 0 {
+		t.Errorf("pending offenses are %v, expected none", pending)
+	}
+	if count := cluster.getMetric(1, "dropped_statements_total") - droppedCount; count != 2 {
+		t.Errorf("dropped %v statements of the unknown set, expected 2", count)
+	}
+}

@@ -64,7 +64,7 @@ var mutants = []mutant{
 	{"votes of a distrusted peer are not compared", simulator, []patch{
 		{machineFile, "m.observeUnverified(peer, message)", "if m.getNow() >= m.filter.distrustedUntil[peer] {\nm.observeUnverified(peer, message)\n}"},
 	}},
-	{"verified statement gets the set of its height", simulator, []patch{{voteCheckerFile, "if observation.ValidatorsHash.IsZero() {", "if !observation.IsRelayed {"}}},
+	{"verified statement gets the set of its height", evidenceService, []patch{{voteCheckerFile, "if observation.ValidatorsHash.IsZero() {", "if !observation.IsRelayed {"}}},
 	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},
 	{"votes are checked in order of arrival", evidenceService, []patch{{"internal/network/evidencenet/vote_buffers.go", "q.balance < 0 {", "false {"}}},
 	{"queue ends share by count", evidenceService, []patch{{voteCheckerFile, "return tokens - sender", "return 1 + 0*tokens*sender"}}},
