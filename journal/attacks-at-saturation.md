@@ -27,3 +27,4 @@ Under overload without faults, simulated goodput is unchanged: 26,300 to 26,900 
 - **Resending every backlog after 2 s without progress,** and **taking a bundle for lost once a later one has come back.** A root under overload drops and reorders too. The second added a fifth to the entry nodes' traffic.
 - **A failing firm may fill only an eighth of the block's total.** Beside any real load it then got one bundle a block, so an honest firm whose rows had failed for a while could hardly recover.
 - **Wrong guess:** that the admission window prolongs a burst. A build whose window never shrinks had a p99 of 5.4 s, against 5.2 s. The wait only moved from the largest firms to all.
+- **Counting every failed row against its firm.** A valid block can repeat committed batches, so one faulty proposer could have made all firms failing. Review found this. Repeated and unauthorized batches no longer count.

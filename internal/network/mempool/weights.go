@@ -81,14 +81,21 @@ func (m *Mempool) HandleResults(results *ledger.Results, firms []ledger.Firm) {
 	}
 	hasRows := make([]bool, len(m.weights))
 	for index, batch := range results.GetBatches() {
-		if firm := int(batch.Signers[0].Firm); batch.Kind != types.ActionBatch && firm < len(m.weights) {
-			record := &m.weights[firm]
-			if !hasRows[firm] {
-				hasRows[firm], record.acceptedRowCount, record.failedRowCount = true, rowDecay*record.acceptedRowCount, rowDecay*record.failedRowCount
-			}
-			record.addStatuses(results.GetStatuses(results.GetRangeAt(index)))
+		firm, statuses := int(batch.Signers[0].Firm), results.GetStatuses(results.GetRangeAt(index))
+		if batch.Kind == types.ActionBatch || firm >= len(m.weights) || !isFirmsOwnBatch(statuses) {
+			continue
 		}
+		record := &m.weights[firm]
+		if !hasRows[firm] {
+			hasRows[firm], record.acceptedRowCount, record.failedRowCount = true, rowDecay*record.acceptedRowCount, rowDecay*record.failedRowCount
+		}
+		record.addStatuses(statuses)
 	}
+}
+
+// isFirmsOwnBatch is false for the statuses of a batch that any proposer can add in a firm's name: a committed one, or one of another key.
+func isFirmsOwnBatch(statuses []byte) bool {
+	return len(statuses) > 0 && types.Status(statuses[0]) != types.StatusRepeatedBatch && types.Status(statuses[0]) != types.StatusUnauthorized
 }
 
 func (r *firmRecord) addStatuses(statuses []byte) {

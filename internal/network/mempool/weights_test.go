@@ -2,9 +2,11 @@ package mempool
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -76,5 +78,23 @@ func TestOnlyAcceptedRowsEndTheFailingOfAFirm(t *testing.T) {
 	}
 	if node.weights[0].addStatuses(bytes.Repeat([]byte{byte(types.StatusSettled)}, types.MaxBatchTransfers)); node.weights.getWeight(0, false).isFailing {
 		t.Error("the firm is failing after as many settled rows as failed ones")
+	}
+}
+
+func TestReplayedBatchesDoNotCountAgainstTheirFirm(t *testing.T) {
+	fixture, node := chaintest.NewFixture(chaintest.Options{}), newCluster(t, 3, 0).nodes[0]
+	state := fixture.NewState()
+	transfers := make([]types.Transfer, 2*priorRowCount)
+	for index := range transfers {
+		transfers[index] = chaintest.NewTransfer(1<<40, 1<<41, 1, strconv.Itoa(index))
+	}
+	batch := fixture.SignTransfers(0, 0, transfers...)
+	node.HandleResults(chaintest.CommitBatches(state, batch).Results, state.GetFirms())
+	if !node.weights.getWeight(0, false).isFailing {
+		t.Fatal("the firm is not failing after its own rows have failed")
+	}
+	node.weights = nil
+	if node.HandleResults(chaintest.CommitBatches(state, batch).Results, state.GetFirms()); node.weights.getWeight(0, false).isFailing {
+		t.Error("the firm is failing after a block has repeated its batch")
 	}
 }
