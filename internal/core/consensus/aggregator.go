@@ -105,8 +105,9 @@ func (a *voteAggregator) sendSum(step *aggregatedStep) {
 	a.sendToCollectors(step, true)
 }
 
-// sendToCollectors sends the sum of step to the collectors of this node's lane, or else to the others.
-func (a *voteAggregator) sendToCollectors(step *aggregatedStep, isOwnLane bool) {
+// sendToCollectors sends the sum of step to the collectors of the lanes that this node serves, or else to the others. An aggregator
+// serves its own lane, and those whose aggregator has not voted, because that one may have failed.
+func (a *voteAggregator) sendToCollectors(step *aggregatedStep, isServed bool) {
 	message, collectors := step.votes.newMessage(*step.sum), a.getCommittee()
 	// A timeout or a complaint goes to the whole committee, because the round's collectors may be its cause.
 	if vote, isVote := message.(*VoteMessage); isVote {
@@ -114,9 +115,13 @@ func (a *voteAggregator) sendToCollectors(step *aggregatedStep, isOwnLane bool) 
 			collectors = a.getCommitteeCollectors(getCollectingPosition(step.statement))
 		}
 	}
-	lane := slices.Index(a.getOwnAggregators(aggregatorCount), a.selfIndex)
+	aggregators := a.getOwnAggregators(aggregatorCount)
 	collectors = slices.DeleteFunc(slices.Clone(collectors), func(index int) bool {
-		return (slices.Index(a.getCommittee(), index)%aggregatorCount == lane) != isOwnLane
+		if !slices.Contains(aggregators, a.selfIndex) {
+			return isServed
+		}
+		aggregator := aggregators[slices.Index(a.getCommittee(), index)%len(aggregators)]
+		return isServed != (aggregator == a.selfIndex || !step.sum.Signers.Contains(aggregator))
 	})
 	if a.sendToIndexes(collectors, message); slices.Contains(collectors, a.selfIndex) {
 		a.ownSums = append(a.ownSums, message)

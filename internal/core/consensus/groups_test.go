@@ -136,6 +136,18 @@ func TestOnlyHalfOfTheCommitteeMakesAValidatorProbe(t *testing.T) {
 	}
 }
 
+// laneMemberCount is the number of the committee's members in one lane.
+const laneMemberCount = 4
+
+// deliverTimeouts delivers the votes of keys for firstTimeout, and waits for the sum of nearly a whole group.
+func (h *harness) deliverTimeouts(keys []modelscheme.Key) {
+	for _, key := range keys {
+		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.VoteMessage{Vote: chaintest.SignStatement(h.view, firstTimeout, key)})
+	}
+	h.now += 60 * time.Millisecond
+	h.machine.HandleTick()
+}
+
 // listSumRecipients returns the recipients of the sums of firstTimeout among the effects so far.
 func (h *harness) listSumRecipients() (recipients []int) {
 	for _, effect := range h.machine.TakeEffects() {
@@ -153,15 +165,10 @@ func (h *harness) listSumRecipients() (recipients []int) {
 func TestSumLeavesItsLaneOnlyWithoutACertificate(t *testing.T) {
 	for _, isCertified := range []bool{false, true} {
 		h := newGroupedHarness(t)
-		for _, key := range h.getOthers()[:groupSize-1] {
-			h.machine.HandleMessage(h.getPeer(int(key)), &consensus.VoteMessage{Vote: chaintest.SignStatement(h.view, firstTimeout, key)})
-		}
-		// Only this node's vote is missing, so the sum waits for the shortest delay.
-		h.now += 20 * time.Millisecond
-		h.machine.HandleTick()
+		h.deliverTimeouts(h.getOthers()[:groupSize-1])
 		recipients := h.listSumRecipients()
 		committee := slices.DeleteFunc(h.view.GetCommittee(12), func(index int) bool { return index == h.self })
-		if len(recipients) == 0 || len(recipients) > 4 {
+		if len(recipients) == 0 || len(recipients) > laneMemberCount {
 			t.Fatalf("the sum goes to %v first, expected a third of %v", recipients, committee)
 		}
 		expected := committee
@@ -174,5 +181,18 @@ func TestSumLeavesItsLaneOnlyWithoutACertificate(t *testing.T) {
 		if recipients = append(recipients, h.listSumRecipients()...); !slices.Equal(slices.Sorted(slices.Values(recipients)), slices.Sorted(slices.Values(expected))) {
 			t.Errorf("isCertified is %t, and the sum has gone to %v, expected %v", isCertified, recipients, expected)
 		}
+	}
+}
+
+func TestAggregatorServesTheLaneOfOneThatHasNotVoted(t *testing.T) {
+	var widenedCount int
+	for missing := range groupSize - 1 {
+		h := newGroupedHarness(t)
+		if h.deliverTimeouts(slices.Delete(h.getOthers()[:groupSize-1], missing, missing+1)); len(h.listSumRecipients()) > laneMemberCount {
+			widenedCount++
+		}
+	}
+	if widenedCount != 2 {
+		t.Errorf("the absence of %d members makes a sum leave its lane at once, expected that of the 2 other aggregators", widenedCount)
 	}
 }
