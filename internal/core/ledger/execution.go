@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sys/cpu"
-
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -16,11 +14,12 @@ const prefetchRowCount = 256
 
 // Execution runs the batches of one block on private copies of what they change.
 type Execution struct {
-	ledger    *Ledger
-	view      *schedule.View
-	offenses  OffenseRegistry
-	directory *Directory
-	accounts  accountOverlay
+	ledger     *Ledger
+	view       *schedule.View
+	offenses   OffenseRegistry
+	directory  *Directory
+	accounts   accountOverlay
+	references windowOverlay
 	// instructions is the ledger's own set until editInstructions.
 	instructions *InstructionSet
 	// settledDeadline becomes Update.SettledDeadline.
@@ -35,9 +34,6 @@ type Execution struct {
 	costlyActionCounts map[types.FirmID]int
 	// cycleActionLegCount counts the legs of the cycles that actions have approved or cancelled.
 	cycleActionLegCount int
-	// A keyStage writes references for each row, on another core.
-	_          cpu.CacheLinePad
-	references windowOverlay
 }
 
 // executionBuffers is the memory that each committed execution passes to the next.
@@ -89,13 +85,7 @@ func (e *Execution) ExecutePrepared(preparation *Preparation) {
 			e.editInstructions()
 		}
 	}
-	for hasSpareCores := getWorkerLimit() >= minPipelineWorkers; len(batches) > 0; {
-		if hasSpareCores {
-			if batchCount, rowCount := measurePlainBatches(batches); rowCount >= minPipelineRows {
-				e.executePipelined(takePrefix(&batches, batchCount), rows.takeRows(rowCount))
-				continue
-			}
-		}
+	for len(batches) > 0 {
 		batchCount, rowCount := measureRun(batches)
 		e.executeRun(takePrefix(&batches, batchCount), rows.takeRows(rowCount))
 	}
@@ -116,13 +106,19 @@ func (e *Execution) acquireBuffers() {
 
 func (e *Execution) executeRun(batches []*types.Batch, rows preparedRows) {
 	first, accounts, remainingRows := e.results.GetOutcomeCount(), e.resolveRowAccounts(batches, len(rows.keys)), rows
-	e.results.addCreditFirms(first, accounts)
+	creditFirms := append(e.results.creditFirms, make([]types.FirmID, first+len(rows.keys)-len(e.results.creditFirms))...)
+	for row := range rows.keys {
+		creditFirms[first+row] = accounts[2*row+1].firm + 1
+	}
+	e.results.creditFirms = creditFirms
 	e.references.prefetchKeys(batches, rows.keys)
 	for _, batch := range batches {
 		batchRows := remainingRows.takeRows(len(batch.Transfers))
 		e.executeBatch(batch, &batchRows, takePrefix(&accounts, 2*len(batch.Transfers)))
 	}
-	e.results.addPreparedLeaves(first, &rows)
+	if len(rows.leaves) > 0 && e.results.isOfProtocol4 {
+		e.results.addPreparedLeaves(first, &rows)
+	}
 	e.results.hashLeaves(e.results.GetOutcomeCount())
 }
 
@@ -146,8 +142,9 @@ func (e *Execution) resolveRowAccounts(batches []*types.Batch, rowCount int) []*
 func (e *Execution) executeBatch(batch *types.Batch, rows *preparedRows, accounts []*overlayAccount) {
 	first := e.results.GetOutcomeCount()
 	statuses := e.results.appendBatch(batch)
-	switch isPlain := isPlainBatch(batch); {
-	case !e.useKeys(batch, rows, statuses, first, e.directory.IsAuthorized(batch), isPlain):
+	isPlain := batch.Kind != types.ActionBatch && !hasRowOptions(batch)
+	switch {
+	case !e.useKeys(batch, rows, statuses, first, isPlain):
 	case batch.Kind == types.ActionBatch:
 		status := types.StatusDuplicateReference
 		if keys := e.listActionKeys(batch); !e.isDuplicateAction(batch, keys) {
@@ -157,34 +154,22 @@ func (e *Execution) executeBatch(batch *types.Batch, rows *preparedRows, account
 		e.results.statuses[first] = status
 	case !isPlain:
 		e.executeConditionalBatch(batch, rows, accounts, statuses, first)
-	default:
-		e.settlePlainBatch(batch, statuses, accounts)
-	}
-}
-
-// isPlainBatch reports whether batch has only rows without options. Its keys are then used whatever the accounts hold.
-func isPlainBatch(batch *types.Batch) bool {
-	return batch.Kind != types.ActionBatch && !hasRowOptions(batch)
-}
-
-// settlePlainBatch follows a call of useKeys that has reported true.
-func (e *Execution) settlePlainBatch(batch *types.Batch, statuses []types.Status, accounts []*overlayAccount) {
-	if batch.Kind == types.GroupBatch {
+	case batch.Kind == types.GroupBatch:
 		e.settleAtomically(batch.Transfers, statuses, nil, func(row int) types.Status {
 			return e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.GetRowFirm(row), false)
 		})
-		return
-	}
-	for row, status := range statuses {
-		if status != types.StatusDuplicateReference {
-			statuses[row] = e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.Signers[0].Firm, false)
+	default:
+		for row, status := range statuses {
+			if status != types.StatusDuplicateReference {
+				statuses[row] = e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.Signers[0].Firm, false)
+			}
 		}
 	}
 }
 
 // useKeys uses the batch's id and, if isPlain, its references, and reports whether the batch executes. If not, statuses
 // are final. If so, they mark the rows whose reference was already used.
-func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []types.Status, first int, isAuthorized, isPlain bool) bool {
+func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []types.Status, first int, isPlain bool) bool {
 	e.references.lockTable(2*len(statuses) + 2)
 	defer e.references.unlockTable()
 	if len(e.references.entries) == 0 && e.view.Protocol != types.Protocol1 {
@@ -195,7 +180,7 @@ func (e *Execution) useKeys(batch *types.Batch, rows *preparedRows, statuses []t
 	case !e.references.useKey(new(getBatchKey(&batch.ID)), first):
 		fillStatuses(statuses, types.StatusRepeatedBatch)
 		return false
-	case !isAuthorized:
+	case !e.directory.IsAuthorized(batch):
 		fillStatuses(statuses, types.StatusUnauthorized)
 		return false
 	case !isPlain:

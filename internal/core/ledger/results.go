@@ -57,15 +57,6 @@ func (r *Results) appendBatch(batch *types.Batch) []types.Status {
 	return r.statuses[first:]
 }
 
-// addCreditFirms takes the debit account and the credit account of each row, from the outcome at index first.
-func (r *Results) addCreditFirms(first int, accounts []*overlayAccount) {
-	creditFirms := append(r.creditFirms, make([]types.FirmID, first+len(accounts)/2-len(r.creditFirms))...)
-	for row := range len(accounts) / 2 {
-		creditFirms[first+row] = accounts[2*row+1].firm + 1
-	}
-	r.creditFirms = creditFirms
-}
-
 // getExpiredRowCount returns the number of outcomes before the first batch and the closing step.
 func (r *Results) getExpiredRowCount() int {
 	if len(r.batches) == 0 {

@@ -103,12 +103,9 @@ func (r *Results) addToTree(leaves []types.Hash) {
 	}
 }
 
-// addPreparedLeaves adds the leaves of rows, which are the outcomes from index first, to the tree, if they have any. It hashes only
+// addPreparedLeaves adds the leaves of rows, which are the outcomes from index first, to the tree. It hashes only
 // those again that have not settled.
 func (r *Results) addPreparedLeaves(first int, rows *preparedRows) {
-	if len(rows.leaves) == 0 || !r.isOfProtocol4 {
-		return
-	}
 	r.hashLeaves(first)
 	hasher, statuses := idleHashers.Get().(*types.OutcomeHasher), r.statuses[first:first+len(rows.leaves)]
 	defer idleHashers.Put(hasher)
