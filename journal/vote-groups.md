@@ -174,7 +174,7 @@ cut off from about second 19. Every model check passed. More than 500 machines w
 | The same | 20 s | **3.00**; 3.46; 4.2 s |
 
 An earlier run of the 260 is left out, because its load machine lost 65% of its time to other tenants.
-**The target of 2.0 s at 1,000 validators is missed.** The traffic is as designed, and a quiet second has a p99 of 1.3 to 1.7 s.
+**These runs miss the target of 2.0 s at 1,000 validators**; [a later trace](#a-trace-of-1000-validators) has the causes. The traffic is as designed, and a quiet second has a p99 of 1.3 to 1.7 s.
 
 | Median; maximum over the validators | 260 | 1,000, second run |
 |---|---|---|
@@ -195,7 +195,7 @@ The simulator also charges an entry node nothing for its API and its reference c
 | Option | Result |
 |---|---|
 | 150 ms instead of 60 for a step | Simulated at 1,000 validators with 0.7 ms a message and half a core, two seeds: p99 of 5.1 and 4.1 s against 5.5 and 3.8 s. No gain, so not kept. That setting is also too harsh: its median was 2.2 to 2.9 s, against 1.1 s on the machines |
-| Fewer messages at the committee: only collectors relay certificates, and each group has one recipient | Not built. In that simulation the cost of a message decides the wait, so this is the next thing to try |
+| Fewer messages at the committee: only collectors relay certificates, and each group has one recipient | Built later as [lanes](#lanes). In that simulation the cost of a message decides the wait |
 | Keep entry nodes out of the committee and its machines | Not built. Nothing on the chain says which nodes take clients |
 
 ## Other cases
@@ -216,3 +216,59 @@ A group whose three aggregators all vanish lags until those links close after 4 
 
 **Question for 500 machines.** Which stage of a height takes the time, why do running proposers lose rounds, and what does each of five changes gain? The simulator cannot say, because its
 costs are guesses. Every validator logs its stages, timeouts, retries and newly used links, and the changes alternate by height.
+
+The machines were again 498 of one core, but others than before: a transfer cost 4.3 to 4.6 µs instead of 5.6. Both runs had 30,000 transfers a second for 60 s and every tenth machine cut off for 20 s,
+and passed the model check. The old code did not run alone on these machines, so **the difference from the earlier runs is no measured gain of the changes.** A first attempt had no load, through a mistake in its script.
+
+| Run | Median; p99; worst firm; slowest | Lost rounds |
+|---|---|---|
+| The first full load of the processes, with the changes alternating | 0.94; **2.41**; 3.27; 4.8 s | 5 |
+| The next, with lanes only towards the groups, an early form of the new sum delay, and both longer timers | 0.80; 1.34; 1.78; 2.5 s | 1 |
+
+| Time after the block's own, at the median validator | Proposal | Checked | Polka | Decided | Confirmed |
+|---|---|---|---|---|---|
+| Without load, about | 20 ms | 20 ms | 50 ms | 80 ms | 120 ms |
+| 30,000 a second, about | 25 ms | 50 ms | 110 ms | 160 ms | 240 ms |
+
+**The miss is the cold start, and not the cut.** 2.5% of the first run's sampled rows took over 2.0 s: 2.4% were due in its first 6 s, and 0.2% later.
+In its first eight heights a validator had a mean of 2,300 page faults and 46 ms of system time a height, against 260 and 23 ms in the next twelve, and 540 and 19 ms at the second run's start. Probably these virtual machines are slow to touch memory for the first time.
+
+| Wait | What the trace shows |
+|---|---|
+| A running proposer loses its round | Once under load. It took 4 s for an earlier height, with 11,000 page faults and 0.9 s of its core taken by the host, and was three heights behind at its turn. No validator reported it, so the round ran until 0.6 s after its block was due, and the backlog took 0.3 s more. It was no entry node |
+| The same without load | Once in 630 heights. The host took 0.8 s of its core, the committee reported it, and the probes of everyone then kept it busy. The next proposer was on time |
+| The clients' first seconds | The first reference checks took 1.0 to 1.2 s, and some on one load machine took 3 s after its generator had paused. The cause was not found |
+| The cut | A proposer that vanished in its round delayed the block by 50 ms, and the four that were reported ahead delayed none. Pulls and new parents slow three heights by up to 0.2 s. The chain records the tenth as absent after 13 to 19 heights |
+| The return | No round was lost. The committee reports a returning proposer that it has no link to yet or that lags, and 500 to 750 validators then probe it over idle paths |
+
+**Wrong guesses.** A timeout certificate reaches nine tenths of the validators within 40 ms in three of four lost rounds, and within 80 ms in the other. The machines' clocks differed by up to 100 ms, which probably made most of the earlier 125 ms.
+So the timers' 60 ms for a step are about right, and on these machines the committee's messages are not the bottleneck.
+
+### Lanes
+
+A member of the committee sent each proposal and certificate to all 96 aggregators, and a collector got two or three sums from each of them. A *lane* is one aggregator of each group and a third of the committee.
+Each of the three carries a whole step, so the fastest decides.
+
+The simulation has 1,000 validators, two on a core, the processor time of 20,000 transfers a second, and no fault. With 0.5 ms a message it reproduces the earlier machines' median of 1.1 s, which does not prove that messages were their cause.
+One seed of 7 s each. The machines' figures are means over 55 heights, half with the change, and have a standard error of about 5 ms for the first two steps and 7 ms for the confirms.
+
+| Change, each by itself | Simulated: proposal to first confirm certificate; messages a height of the busiest | On the machines: polka, commit and confirm steps |
+|---|---|---|
+| None | 484 ms; 1,117 | |
+| A member of the committee relays only to its lane, and the origin also to the other members | 387 ms; 834 | −5, −6, +13 ms |
+| A sum waits in proportion to the power that it lacks, 20 to 120 ms. The old one left at two thirds of the group, which is rarely enough for a quorum, and the rest then waited up to 120 ms. The machines ran a form with three fixed delays | 318 ms; 977 | +1, −3, −10 ms |
+| A sum goes to its lane's collector, and to the others only after 100 ms without a certificate. The machines ran it without that hedge | 283 ms; 952 | +3, +1, +2 ms; during the cut +16, +14, +12 ms |
+| **All three**, and the rule below | **150 ms; 661** | |
+| The first retry of a vote 200 ms later | Not run | No gain: a running validator hardly ever retried. Not kept |
+| 600 ms more for a proposer that has streamed | Not run | It decided no round. Not kept |
+
+So lanes gain nothing measurable on fast machines, and much where messages are expensive. The busiest validator's consensus messages fell from 729 a height to 484 in the second run, which lacked the lanes of the sums.
+
+The loss during the cut led to one more rule: an aggregator also serves a lane whose aggregator's vote it lacks. With 300 simulated validators, 0.2 ms a message, and two of the three aggregators of nearly every group silent,
+the three steps take 420 ms without it and 125 ms with it. They took 80 ms before the lanes, and that is **the cost**: with cheap messages and a missing member, a step waits 14 ms longer for its sum.
+At 1,000 simulated validators with such messages and a tenth cut off, the steps take 142 ms against 170 ms.
+
+A fourth or fifth aggregator, which gets timeouts, complaints and retries, has no lane. It sends only after 300 ms without a certificate, because its paths to the committee are idle. That has no measurement of its own.
+
+**Not built.** A proposer that knows that it is behind through its own load could give up its turn at once, as in a small set. The others may not conclude that from its height,
+because faulty proposers can keep an honest one a few heights behind ([fair-schedule.md](fair-schedule.md)). It would have saved one of the first run's two large delays.
