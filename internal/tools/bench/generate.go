@@ -52,8 +52,8 @@ type GenerateOptions struct {
 	FailureShare float64
 	// WaitShare is the share of rows that precede their funding, and wait.
 	WaitShare float64
-	// TopFirmShare is the first firm's share of the rows; 0 leaves it to the Zipf law.
-	TopFirmShare float64
+	// TopFirmShare and LastFirmShare are the shares of the rows that the first and the last firm send; 0 leaves one to the Zipf law.
+	TopFirmShare, LastFirmShare float64
 	// BurstRate, if not 0, replaces Rate for BurstDuration from BurstStart.
 	BurstRate     float64
 	BurstStart    time.Duration
@@ -81,8 +81,10 @@ func (o *GenerateOptions) Validate() error {
 		return fmt.Errorf("duration is %v, expected 1ms to %v", o.Duration, maxGeneratedDuration)
 	case !isRate(o.Rate) || !isRate(o.BurstRate) || o.Rate*o.Duration.Seconds() < 1:
 		return fmt.Errorf("rate %v and burst rate %v must be at most 10,000,000 and give at least one row in %v", o.Rate, o.BurstRate, o.Duration)
-	case !isShare(o.GroupShare) || !isShare(o.FailureShare) || !isShare(o.TopFirmShare) || !isShare(o.WaitShare):
-		return errors.New("the group, failure, wait and top firm shares must be at least 0 and below 1")
+	case !isShare(o.GroupShare) || !isShare(o.FailureShare) || !isShare(o.TopFirmShare) || !isShare(o.LastFirmShare) || !isShare(o.WaitShare):
+		return errors.New("the group, failure, wait, top firm and last firm shares must be at least 0 and below 1")
+	case o.TopFirmShare > 0 && o.LastFirmShare > 0:
+		return fmt.Errorf("top firm share is %v and last firm share is %v, expected at most one above 0", o.TopFirmShare, o.LastFirmShare)
 	case o.BurstRate > 0 && (o.BurstStart < 0 || o.BurstDuration <= 0 || o.BurstStart+o.BurstDuration > o.Duration):
 		return fmt.Errorf("the burst from %v for %v is not within the duration %v", o.BurstStart, o.BurstDuration, o.Duration)
 	}

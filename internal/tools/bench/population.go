@@ -52,11 +52,17 @@ func newPopulation(validators []tablefile.Validator, options GenerateOptions) *p
 		}
 	}
 
-	if options.TopFirmShare > 0 && len(firmShares) > 1 {
-		firmShares[0] = (1 - firmShares[0]) * options.TopFirmShare / (1 - options.TopFirmShare)
-	}
+	setShare(firmShares, 0, options.TopFirmShare)
+	setShare(firmShares, len(firmShares)-1, options.LastFirmShare)
 	p.firmBounds, p.assetBounds = accumulateShares(firmShares), accumulateShares(assetShares)
 	return p
+}
+
+// setShare makes the element at index that share of the new sum, unless share is 0. The sum of shares must be 1.
+func setShare(shares []float64, index int, share float64) {
+	if share > 0 && len(shares) > 1 {
+		shares[index] = (1 - shares[index]) * share / (1 - share)
+	}
 }
 
 // writeAccounts funds busy accounts well. One in twenty of the others is nearly empty, so that some

@@ -50,6 +50,7 @@ func newBenchGenerateCommand() *cobra.Command {
 	flags.Float64Var(&options.FailureShare, "failure-share", options.FailureShare, "share of the rows that are made to fail")
 	flags.Float64Var(&options.WaitShare, "wait-share", 0, "share of the rows that precede their funding, and wait in a queue")
 	flags.Float64Var(&options.TopFirmShare, "top-firm-share", 0, "share of the rows that the first firm sends (default: Zipf, 23% of 40 firms)")
+	flags.Float64Var(&options.LastFirmShare, "last-firm-share", 0, "share of the rows that the last firm sends (default: Zipf)")
 	flags.Float64Var(&options.BurstRate, "burst-rate", 0, "transfers a second during a burst (default: no burst)")
 	flags.Var((*secondsFlag)(&options.BurstStart), "burst-start", "start of the burst")
 	flags.Var((*secondsFlag)(&options.BurstDuration), "burst-duration", "length of the burst")
