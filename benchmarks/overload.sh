@@ -40,21 +40,27 @@ stop_cluster() {
 
 list_node_pids() { for name in "$@"; do cat "$(find devnet -path "*/$name/node.pid")"; done; }
 
-# Each machine is a network namespace on a bridge in this one, where the load runs.
+# Each machine is a network namespace, 40 ms from the others through wanswitch. The load has a direct link to each.
 start_machines() {
   local hosts=() start_pids=() machine pid
-  ip link set lo up
-  ip link add name switch type bridge 2>/dev/null && ip address add 10.201.0.100/24 dev switch && ip link set switch up
-  for index in {0..15}; do hosts+=("10.201.0.$((1 + index % 4))"); done
+  taskset -c "$(list_cores 4 2)" "$WORK_DIRECTORY/wanswitch" -network regional &
+  helper_pids+=($!)
+  for index in {0..15}; do hosts+=("10.200.0.$((1 + index % 4))"); done
   "$zuvaro" devnet init --dir devnet --public-metrics --hosts "$(IFS=,; echo "${hosts[*]}")" "$@" >/dev/null
   for machine in 1 2 3 4; do
     unshare --net sleep infinity &
     pid=$! helper_pids+=($!)
     while [[ $(readlink "/proc/$pid/ns/net") == $(readlink /proc/self/ns/net) ]]; do sleep 0.01; done
-    ip link add name "port$pid" master switch up type veth peer name uplink address "02:00:00:00:00:0$machine" netns "$pid"
-    nsenter --target "$pid" --net sh -ec "ip link set lo up; ip link set uplink up; ip address add 10.201.0.$machine/24 dev uplink
-      ip route replace 10.201.0.0/24 dev uplink congctl lock cubic; tc qdisc add dev uplink root tbf rate 10mbit burst 32kb latency 50ms"
-    nsenter --target "$pid" --net taskset -c "$(list_cores 0 4)" "$zuvaro" devnet up --dir devnet --host "10.201.0.$machine" >/dev/null &
+    ip link set "site$machine" netns "$pid"
+    ip link add name "machine$pid" up type veth peer name load netns "$pid"
+    ip address add 10.201.0.1/32 dev "machine$pid"
+    ip route replace "10.200.0.$machine" dev "machine$pid"
+    nsenter --target "$pid" --net sh -ec "for device in lo load site$machine; do ip link set \$device up; done
+      ip address add 10.200.0.$machine/32 dev site$machine
+      ip route add 10.200.0.0/24 dev site$machine congctl lock cubic
+      ip route add 10.201.0.1 dev load
+      tc qdisc add dev site$machine root tbf rate 10mbit burst 32kb latency 50ms"
+    nsenter --target "$pid" --net taskset -c "$(list_cores 0 4)" "$zuvaro" devnet up --dir devnet --host "10.200.0.$machine" >/dev/null &
     start_pids+=($!)
   done
   for pid in "${start_pids[@]}"; do wait "$pid"; done
@@ -123,7 +129,7 @@ print_result() {
 # find_capacity moves the rate by a factor of 1.5 until it has passed the capacity, and then bisects twice, to 11%.
 find_capacity() {
   local low=0 high=0 rate
-  case $cluster in rows1) rate=18000 ;; rows50) rate=100000 ;; *) rate=16000 ;; esac
+  case $cluster in rows1) rate=18000 ;; rows50) rate=100000 ;; *) rate=12000 ;; esac
   while ((low == 0 || high == 0 || high * 100 > low * 112)); do
     ((rate >= 100)) || { echo "$cluster: no rate of at least 100 rows a second has a p99 of at most 3 s" >&2; exit 1; }
     start_load --rate "$rate" --duration 12s
@@ -237,7 +243,7 @@ for name in "$@"; do
   cluster=$(get_capacity_cluster "${name%/*}")
   [[ -f $WORK_DIRECTORY/$cluster.capacity || " ${searches[*]} " == *" $cluster/capacity "* ]] || searches+=("$cluster/capacity")
   [[ $name == */capacity ]] || measurements+=("$name")
-  [[ $name != */flood ]] || go build -C "$(dirname "$0")" -o "$WORK_DIRECTORY/apiflood" ./apiflood
 done
+go build -C "$(dirname "$0")" -o "$WORK_DIRECTORY/" ./apiflood ./wanswitch
 run_cases "${searches[@]}"
 run_cases "${measurements[@]}"
