@@ -83,8 +83,9 @@ func (l *link) writeQueued() {
 	frames := bufferPool.Get().(*buffer)
 	defer bufferPool.Put(frames)
 	for {
+		writeBytes := l.socket.prepareWrite()
 		l.mutex.Lock()
-		encoded := l.queues.appendFrames(frames[:0:maxWriteBytes])
+		encoded := l.queues.appendFrames(frames[:0:writeBytes])
 		if len(encoded) == 0 {
 			l.isWriting = false
 			l.mutex.Unlock()

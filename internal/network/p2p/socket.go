@@ -42,6 +42,7 @@ type socket struct {
 
 	writeMutex sync.Mutex
 	records    []byte // Non-nil while writeRecords collects.
+	unsent     unsentMonitor
 }
 
 func newSocket(connection net.Conn, peerCount int, deadLinkTimeout time.Duration) (*socket, error) {

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxUnsentBytes bounds the bulk data that a vote waits for in the kernel's send buffer.
-	maxUnsentBytes = 128 << 10
 	// tcpRTOMaxMilliseconds is the socket option TCP_RTO_MAX_MS of Linux 6.15.
 	tcpRTOMaxMilliseconds   = 44
 	maxRetransmissionPeriod = time.Second
@@ -33,11 +31,31 @@ func (s *socket) setOptions(deadLinkTimeout, roundTrip time.Duration) error {
 	return errors.Join(err, os.NewSyscallError("setsockopt TCP_USER_TIMEOUT", optionErr))
 }
 
-// transferBytes calls read or write on a non-blocking descriptor. It bypasses the scheduler's
+func (s *socket) setUnsentLimit() {
+	limit := maxUnsentBytes
+	if s.unsent.isSlow {
+		limit = maxSlowUnsentBytes
+	}
+	_ = s.raw.Control(func(descriptor uintptr) { // The next write reports a closed socket.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
+	})
+}
+
+// readUnsentBytes returns the bytes in the kernel's send buffer that were never sent, or 0 if they are unknown.
+func (s *socket) readUnsentBytes() (byteCount int) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if count, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQNSD); err == nil {
+			byteCount = int(count)
+		}
+	})
+	return byteCount
+}
+
+// transferBytes calls recvfrom or sendto on a non-blocking descriptor. It bypasses the scheduler's
 // system call hooks, which wake the runtime's monitor thread for every message of an idle process.
-func transferBytes(systemCall, descriptor uintptr, data []byte) (int, unix.Errno) {
+func transferBytes(systemCall, descriptor uintptr, data []byte, flags uintptr) (int, unix.Errno) {
 	for {
-		byteCount, _, errno := unix.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data))) // Data is not empty and outlives the call
+		byteCount, _, errno := unix.RawSyscall6(systemCall, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0) // Data is not empty and outlives the call
 		if errno != unix.EINTR {
 			return int(byteCount), errno
 		}
@@ -49,7 +67,7 @@ func (s *socket) fillReadBuffer() error {
 	var readErr error
 	err := s.raw.Read(func(descriptor uintptr) bool {
 		readBuffer := bufferPool.Get().(*buffer)
-		byteCount, errno := transferBytes(unix.SYS_READ, descriptor, readBuffer[:])
+		byteCount, errno := transferBytes(unix.SYS_RECVFROM, descriptor, readBuffer[:], 0)
 		switch {
 		case errno != 0:
 			readErr = errno
@@ -70,9 +88,14 @@ func (s *socket) fillReadBuffer() error {
 
 func (s *socket) writeAll(data []byte) error {
 	var writeErr error
+	flags := uintptr(unix.MSG_NOSIGNAL)
+	if s.unsent.isSlow {
+		flags |= unix.MSG_EOR // Otherwise the kernel extends its last segment to 64 KiB, whatever the limit.
+	}
+	s.unsent.writtenBytes += int64(len(data))
 	err := s.raw.Write(func(descriptor uintptr) bool {
 		for len(data) > 0 {
-			byteCount, errno := transferBytes(unix.SYS_WRITE, descriptor, data)
+			byteCount, errno := transferBytes(unix.SYS_SENDTO, descriptor, data, flags)
 			if errno == unix.EAGAIN {
 				return false
 			}

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -9,6 +10,45 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
+
+func TestSocketIsSlowOnceWrittenBytesStayUnsent(t *testing.T) {
+	listener := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	connection := chaintest.Must(net.Dial("tcp", listener.Addr().String()))
+	defer connection.Close()
+	sender := chaintest.Must(newSocket(connection, 0, time.Minute))
+	expectLimits := func(expectedWriteBytes, expectedUnsentBytes int) {
+		t.Helper()
+		sender.unsent.sampleTime = time.Now().Add(-maxUnsentTime)
+		writeBytes, unsentBytes := sender.prepareWrite(), 0
+		_ = sender.raw.Control(func(descriptor uintptr) {
+			unsentBytes, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+		})
+		if writeBytes != expectedWriteBytes || unsentBytes != expectedUnsentBytes {
+			t.Fatalf("limits are %d bytes a write and %d unsent, expected %d and %d", writeBytes, unsentBytes, expectedWriteBytes, expectedUnsentBytes)
+		}
+	}
+	expectLimits(maxWriteBytes, maxUnsentBytes)
+	// The peer reads nothing, so its window closes.
+	var writtenBytes int64
+	for sender.readUnsentBytes() < maxUnsentBytes/4 {
+		writtenBytes += int64(chaintest.Must(sender.Write(make([]byte, 1024))))
+	}
+	_ = connection.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+	for err := error(nil); err == nil; writtenBytes += 1024 {
+		_, err = sender.Write(make([]byte, 1024))
+	}
+	expectLimits(maxWriteBytes, maxUnsentBytes) // The bytes are younger than the last sample.
+	expectLimits(maxSlowWriteBytes, maxSlowUnsentBytes)
+
+	receiver := chaintest.Must(listener.Accept())
+	defer receiver.Close()
+	chaintest.Must(io.CopyN(io.Discard, receiver, writtenBytes-2048))
+	waitUntil(t, "the kernel has sent every byte", func() bool { return sender.readUnsentBytes() == 0 })
+	expectLimits(maxSlowWriteBytes, maxSlowUnsentBytes)
+	sender.unsent.slowEndTime = time.Now()
+	expectLimits(maxWriteBytes, maxUnsentBytes)
+}
 
 func TestKeepAliveHasTheDeadLinkTimeoutForItsAnswer(t *testing.T) {
 	const timeoutSeconds = 4

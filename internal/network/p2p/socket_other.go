@@ -31,4 +31,8 @@ func (s *socket) writeAll(data []byte) error {
 	return err
 }
 
+func (*socket) setUnsentLimit() {}
+
+func (*socket) readUnsentBytes() int { return 0 }
+
 func (*socket) readMinRoundTrip() (time.Duration, bool) { return 0, false }
