@@ -27,6 +27,9 @@ const (
 	// Load does not explain a late commit with spare capacity, so that leaves the headroom as it is. An overload can lower the
 	// rate too, so only maxExcusedCount do so between two timely commits.
 	maxExcusedCount = 4
+	// Congestion lasts for congestedBlockCount commits after a repeated late one. In an overload of a fast chain, the headroom is
+	// whole again and then removed within that many.
+	congestedBlockCount = 6
 	// minHeightTime keeps the target delay of a chain with short intervals above the fixed costs of a height.
 	minHeightTime = time.Second
 	// Rates are means over rateBlockCount blocks.
@@ -61,6 +64,8 @@ type window struct {
 	// wasLate says that a late commit has lowered the headroom since the last timely one, and excusedCount counts those that have not.
 	wasLate      bool
 	excusedCount int
+	// congestedCount is the remainder of congestedBlockCount.
+	congestedCount int
 	// busiestWorkRate is the mean of the busiest firm times the spare factor, and latestWorkRate the highest rate of a firm in the latest block.
 	busiestWorkRate, latestWorkRate float64
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
@@ -76,7 +81,7 @@ func (w *window) getTargetDelay() time.Duration { return w.getHeightTime() * 3 /
 
 // isCongested needs more than one late commit.
 func (w *window) isCongested() bool {
-	return w.headroomFraction < 1.0/headroomDivisor
+	return w.headroomFraction < 1.0/headroomDivisor || w.congestedCount > 0
 }
 
 func (w *window) getSize() types.Work {
@@ -108,13 +113,14 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 	w.updateRates()
 	// A stretched height shows an overload before any work misses a block, and to a node without work of its own.
 	isLate := delay > w.getTargetDelay() || sample.duration.Seconds() > maxHeightStretch*w.getHeightTime().Seconds()
+	w.congestedCount = max(w.congestedCount-1, 0)
 	switch {
 	case !isLate:
 		w.headroomFraction, w.wasLate, w.excusedCount = 2*w.headroomFraction, false, 0
 	case w.excusedCount < maxExcusedCount && w.getSpareFactor(w.getWorkRate(sample)) > 1:
 		w.excusedCount++
 	case w.wasLate:
-		w.headroomFraction /= headroomDivisor
+		w.headroomFraction, w.congestedCount = w.headroomFraction/headroomDivisor, congestedBlockCount
 	default:
 		w.headroomFraction, w.wasLate = w.headroomFraction/2, true
 	}

@@ -97,6 +97,17 @@ func TestWindowRecoversAfterAnOverload(t *testing.T) {
 	}
 }
 
+func TestOverloadIsCongestionAtAnyCapacity(t *testing.T) {
+	for _, rowCapacity := range []float64{15_000, 150_000} {
+		for loadFactor, expected := range map[float64]bool{0.6: false, 2: true} {
+			network := &modelNetwork{clients: []*modelClient{newSteadyClient(0, 0, loadFactor*rowCapacity)}, rowCapacity: rowCapacity, decisionTime: 200 * time.Millisecond}
+			if network.runFor(8 * time.Second); network.gates[0].IsCongested() != expected {
+				t.Errorf("IsCongested = %t at %v times a capacity of %.0f rows a second, expected %t", !expected, loadFactor, rowCapacity, expected)
+			}
+		}
+	}
+}
+
 func TestWindowDoublesInEachHeightOfALargeStep(t *testing.T) {
 	client := newStepClient(80_000, 10*time.Second, 400_000)
 	(&modelNetwork{clients: []*modelClient{client}, rowCapacity: 1_000_000, decisionTime: 100 * time.Millisecond}).runFor(20 * time.Second)

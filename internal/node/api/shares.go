@@ -23,8 +23,8 @@ const (
 	maxConnections          = 4096
 	// descriptorDivisor leaves five sixths of the process's descriptors to the log, the index and the peer links.
 	descriptorDivisor = 6
-	// congestedIdleFactor lets a slot that serves no payment work a fifth of the time while payments are late.
-	congestedIdleFactor = 4
+	// While payments are late, the calls that pay nothing share the cores divided by congestedCoreDivisor, and at most one core.
+	congestedCoreDivisor = 16
 	// minFollowerReadSlots lets a feed build its next pages while slots rest for the bytes of earlier ones.
 	minFollowerReadSlots = 3
 	// refusalLogInterval is the time between two log lines about one tenant.
@@ -104,7 +104,7 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 	coreCount = min(coreCount, maxSizedCoreCount)
 	paymentSlots, readSlots := (coreCount+1)/2, max(coreCount/4, 1)
 	connectionCount := int64(min(descriptorLimit/descriptorDivisor, maxConnections))
-	readIdleFactor := 0
+	readIdleFactor, congestedIdleFactor := 0, max(congestedCoreDivisor/coreCount, 1)
 	if coreCount < 4 {
 		readIdleFactor = 1
 	}

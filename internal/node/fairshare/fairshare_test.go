@@ -186,6 +186,33 @@ func TestRestsBoundTheRateOfALane(t *testing.T) {
 	}
 }
 
+func TestCongestedLanesShareOneBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const idleFactor, turnTime, duration = 16, time.Millisecond, 10 * time.Second
+		lane := LaneConfig{SlotCount: 1, SpareSlotCount: 2, CongestedIdleFactor: idleFactor}
+		arbiter := New(Config{Lanes: []LaneConfig{lane, lane}, IsCongested: func() bool { return true }})
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var turnCounts [6]int
+		var callers sync.WaitGroup
+		for index := range turnCounts {
+			callers.Go(func() {
+				for account := arbiter.OpenAccount(Tenant{Name: string(rune('a' + index))}, "a", "1"); ctx.Err() == nil; turnCounts[index]++ {
+					if turn, err := account.WaitForTurn(ctx, Lane(index%2), 0, false); err == nil {
+						time.Sleep(turnTime)
+						turn.End(0)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		expected := int(duration / idleFactor / turnTime / time.Duration(len(turnCounts)))
+		if slices.Min(turnCounts[:]) < expected*9/10 || slices.Max(turnCounts[:]) > expected*11/10 {
+			t.Errorf("turn counts = %v, expected about %d each", turnCounts, expected)
+		}
+	})
+}
+
 func TestTimedOutTurnLeavesNothingBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter := New(Config{Lanes: []LaneConfig{{SlotCount: 2, AddressSlotCount: 1}}})

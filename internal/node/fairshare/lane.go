@@ -22,7 +22,8 @@ type LaneConfig struct {
 	SpareSlotCount int
 	// A slot rests for IdleFactor times the duration of each turn.
 	IdleFactor int
-	// While Config.IsCongested holds, a slot rests for a further CongestedIdleFactor times the whole cost of each turn.
+	// While Config.IsCongested holds, a slot rests for a further CongestedIdleFactor times the whole cost of each turn, for each
+	// occupied slot of the lanes that have this factor. So they all share 1/CongestedIdleFactor of one core, whatever their number.
 	CongestedIdleFactor int
 	// A tenant starts no turn for TenantIdleFactor times the duration of its last one. Meanwhile others use the slot.
 	TenantIdleFactor int
@@ -165,11 +166,11 @@ func (a *Account) canStartTurn(lane Lane) bool {
 func (t *Turn) End(outsideCost time.Duration) {
 	arbiter, duration := t.account.arbiter, time.Since(t.startTime)
 	restTime := outsideCost + duration*time.Duration(arbiter.config.Lanes[t.lane].IdleFactor)
-	if isCongested := arbiter.config.IsCongested; isCongested != nil && isCongested() {
-		restTime += (duration + outsideCost) * time.Duration(arbiter.config.Lanes[t.lane].CongestedIdleFactor)
-	}
 	arbiter.mutex.Lock()
 	defer arbiter.mutex.Unlock()
+	if isCongested := arbiter.config.IsCongested; isCongested != nil && isCongested() {
+		restTime += (duration + outsideCost) * time.Duration(arbiter.config.Lanes[t.lane].CongestedIdleFactor*arbiter.countYieldingTurns())
+	}
 	for account := t.account; account != nil; account = account.parent {
 		own := &account.flows[t.lane]
 		own.service, own.workTime = own.service+max(0, duration+restTime-t.estimate), own.workTime+duration+restTime
@@ -194,6 +195,16 @@ func (t *Turn) End(outsideCost time.Duration) {
 		t.freeSlot()
 	})
 	tenant.restDebt = 0
+}
+
+// countYieldingTurns returns the occupied slots of the lanes with a CongestedIdleFactor.
+func (a *Arbiter) countYieldingTurns() (count int) {
+	for lane, config := range a.config.Lanes {
+		if config.CongestedIdleFactor > 0 {
+			count += a.root.flows[lane].runningCount
+		}
+	}
+	return count
 }
 
 func (t *Turn) freeSlot() {
