@@ -244,6 +244,6 @@ for name in "$@"; do
   [[ -f $WORK_DIRECTORY/$cluster.capacity || " ${searches[*]} " == *" $cluster/capacity "* ]] || searches+=("$cluster/capacity")
   [[ $name == */capacity ]] || measurements+=("$name")
 done
-go build -C "$(dirname "$0")" -o "$WORK_DIRECTORY/" ./apiflood ./wanswitch
+go build -C "$(dirname "$0")" -o "$WORK_DIRECTORY/" ../internal/testkit/apiflood ./wanswitch
 run_cases "${searches[@]}"
 run_cases "${measurements[@]}"

@@ -213,6 +213,22 @@ func TestCongestedLanesShareOneBudget(t *testing.T) {
 	})
 }
 
+func TestCongestedRestOfALongTurnIsBounded(t *testing.T) {
+	for turnTime, expected := range map[time.Duration]time.Duration{50 * time.Millisecond: maxCongestedRestTime, time.Second: longTurnIdleFactor * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Lanes: []LaneConfig{{SlotCount: 1, CongestedIdleFactor: 16}}, IsCongested: func() bool { return true }}
+			account := New(config).OpenAccount(busyFirm, "a", "1")
+			turn, _ := account.WaitForTurn(t.Context(), 0, 0, false)
+			time.Sleep(turnTime)
+			turn.End(0)
+			endTime := time.Now()
+			if _, _ = account.WaitForTurn(t.Context(), 0, 0, false); time.Since(endTime) != expected {
+				t.Errorf("the rest after a turn of %v was %v, expected %v", turnTime, time.Since(endTime), expected)
+			}
+		})
+	}
+}
+
 func TestTimedOutTurnLeavesNothingBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter := New(Config{Lanes: []LaneConfig{{SlotCount: 2, AddressSlotCount: 1}}})

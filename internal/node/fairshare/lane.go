@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
-// minRestTime is the shortest rest of a slot. Shorter ones add up, because a timer is not that precise.
-const minRestTime = 2 * time.Millisecond
+const (
+	// minRestTime is the shortest rest of a slot. Shorter ones add up, because a timer is not that precise.
+	minRestTime = 2 * time.Millisecond
+	// Congestion adds at most maxCongestedRestTime to a rest, or longTurnIdleFactor times the turn's cost if that is more. A turn on a
+	// saturated node is often preempted, and its whole rest would exceed the timeout of the calls that wait.
+	maxCongestedRestTime, longTurnIdleFactor = 250 * time.Millisecond, 4
+)
 
 // Lane is an index of Config.Lanes. Work in one lane never waits for that in another.
 type Lane int
@@ -169,7 +174,8 @@ func (t *Turn) End(outsideCost time.Duration) {
 	arbiter.mutex.Lock()
 	defer arbiter.mutex.Unlock()
 	if isCongested := arbiter.config.IsCongested; isCongested != nil && isCongested() {
-		restTime += (duration + outsideCost) * time.Duration(arbiter.config.Lanes[t.lane].CongestedIdleFactor*arbiter.countYieldingTurns())
+		cost, factor := duration+outsideCost, arbiter.config.Lanes[t.lane].CongestedIdleFactor*arbiter.countYieldingTurns()
+		restTime += min(cost*time.Duration(factor), max(maxCongestedRestTime, cost*longTurnIdleFactor))
 	}
 	for account := t.account; account != nil; account = account.parent {
 		own := &account.flows[t.lane]

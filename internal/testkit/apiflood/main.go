@@ -142,6 +142,9 @@ func newCalls(ctx context.Context, cluster *devnet.Devnet, node devnet.Node, fir
 	httpClient, url, header := &http.Client{Transport: transport}, node.GetAPIURL(), credential.FormatHeader(token)
 	ledger, chain, query := rpc.NewLedgerServiceClient(httpClient, url), rpc.NewChainServiceClient(httpClient, url), rpc.NewQueryServiceClient(httpClient, url)
 	status, err := chain.GetStatus(ctx, connect.NewRequest(new(zuvarov1.GetStatusRequest)))
+	for connect.CodeOf(err) == connect.CodeResourceExhausted { // An earlier flood may still hold the lane.
+		status, err = chain.GetStatus(ctx, connect.NewRequest(new(zuvarov1.GetStatusRequest)))
+	}
 	if err != nil {
 		return nil, err
 	}
