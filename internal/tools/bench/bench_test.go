@@ -51,7 +51,7 @@ func TestLastFirmShareMakesAQuietFirm(t *testing.T) {
 	options := NewGenerateOptions()
 	options.AccountCount, options.LastFirmShare = 100, 0.001
 	bounds := newPopulation([]tablefile.Validator{{Firm: "a"}, {Firm: "b"}, {Firm: "c"}}, options).firmBounds
-	if share := 1 - bounds[1]; share < 0.00099 || share > 0.00101 {
+	if share := 1 - bounds[1]/bounds[2]; share < 0.00099 || share > 0.00101 {
 		t.Errorf("the last firm has a share of %v, expected %v", share, options.LastFirmShare)
 	}
 	if options.TopFirmShare = 0.5; options.Validate() == nil {
