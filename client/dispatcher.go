@@ -16,9 +16,9 @@ const (
 	maxJobRows = 8192
 	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
 	maxJobBatches = 1024
-	// So do burstRowCount rows, which fill TCP's initial window, once they have waited for burstLinger. On an idle link to a
-	// distant proposer, a larger bundle would take a further round trip. The time bounds the requests of a very busy firm.
-	burstRowCount, burstLinger = 10 << 10 / typicalRowBytes, 25 * time.Millisecond
+	// So do burstRowCount rows, which fill TCP's initial window, once they have waited for the burst delay. On an idle link
+	// to a distant proposer, a larger bundle would take a further round trip.
+	burstRowCount = 10 << 10 / typicalRowBytes
 	// releaseInterval is the time between the looks at the windows of the firms with a backlog.
 	releaseInterval = 10 * time.Millisecond
 	// The deadlines of one job's entries differ by at most 1/deadlineSpreadDivisor of Options.Timeout.
@@ -114,16 +114,16 @@ type dispatcher struct {
 	lifetime context.Context
 	options  *Options
 	queues   []*firmQueue
-	// getLinger returns the linger, and the part of it that slow nodes or a slow chain need.
-	getLinger func() (delay, backlogDelay time.Duration)
+	// getLinger returns the linger, and how long burstRowCount rows wait at least.
+	getLinger func() (delay, burstDelay time.Duration)
 	// startJob and failEntries must not block.
 	startJob    func(entries []*entry, kind jobKind)
 	failEntries func(entries []*entry, cause error)
 
 	mutex                     sync.Mutex
 	lingerTimer, releaseTimer *time.Timer
-	// backlogDelay is that of the latest linger.
-	backlogDelay time.Duration
+	// burstDelay is that of the latest linger.
+	burstDelay time.Duration
 	// No entry lingers while suspensionCount is positive.
 	suspensionCount atomic.Int64
 }
@@ -143,11 +143,11 @@ func (d *dispatcher) addEntry(e *entry) error {
 	switch {
 	case q.lingeringCount >= min(maxJobRows, maxJobBatches*d.options.MaxBatch) || d.suspensionCount.Load() > 0:
 		d.dispatchLingeringEntries(lingerJob, q)
-	case q.lingeringCount >= burstRowCount && time.Since(q.lingerStart) >= max(burstLinger, d.options.Linger, d.backlogDelay):
+	case q.lingeringCount >= burstRowCount && time.Since(q.lingerStart) >= d.burstDelay:
 		d.dispatchLingeringEntries(burstJob, q)
 	case d.lingerTimer == nil:
 		var delay time.Duration
-		delay, d.backlogDelay = d.getLinger()
+		delay, d.burstDelay = d.getLinger()
 		d.lingerTimer = time.AfterFunc(delay, d.endLinger)
 	}
 	return nil

@@ -16,7 +16,7 @@ func TestWaitingRowIsNotStartedShortlyBeforeItsDeadline(t *testing.T) {
 			queue, startedCount, failedCount := newFirmQueue(nil, new(latestTime), 1), 0, 0
 			d := &dispatcher{
 				lifetime: t.Context(), options: &Options{MaxBatch: rowCount, Timeout: timeout}, queues: []*firmQueue{queue},
-				getLinger: func() (delay, backlogDelay time.Duration) { return time.Millisecond, 0 },
+				getLinger: func() (delay, burstDelay time.Duration) { return time.Millisecond, 0 },
 				startJob:  func(entries []*entry, _ jobKind) { startedCount += len(entries) },
 				failEntries: func(entries []*entry, cause error) {
 					if errors.Is(cause, ErrTimeout) {
@@ -78,7 +78,7 @@ func newCountingDispatcher(t *testing.T, startedCount *int) *dispatcher {
 	return &dispatcher{
 		lifetime: t.Context(), options: &Options{MaxBatch: 1, Timeout: time.Minute},
 		queues:    []*firmQueue{newFirmQueue(nil, new(latestTime), 1), newFirmQueue(nil, new(latestTime), 1)},
-		getLinger: func() (delay, backlogDelay time.Duration) { return time.Hour, 0 },
+		getLinger: func() (delay, burstDelay time.Duration) { return time.Hour, time.Hour },
 		startJob:  func(entries []*entry, _ jobKind) { *startedCount += len(entries) },
 	}
 }
@@ -110,18 +110,18 @@ func TestRowsOfABusyFirmDoNotEndTheLingerOfAnother(t *testing.T) {
 
 func TestBusyFirmLingersUntilItsRowsFillAnInitialWindow(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		rowSpacing, backlogDelay time.Duration
-		expectedCount            int
+		rowSpacing, burstDelay time.Duration
+		expectedCount          int
 	}{
-		"the rows fill the window":     {rowSpacing: time.Millisecond, expectedCount: burstRowCount},
-		"they fill it before the time": {rowSpacing: burstLinger / 1000, expectedCount: 1001},
-		"the chain is behind":          {rowSpacing: time.Millisecond, backlogDelay: 500 * time.Millisecond, expectedCount: 501},
+		"the rows fill the window":     {rowSpacing: time.Millisecond, burstDelay: minBurstDelay, expectedCount: burstRowCount},
+		"they fill it before the time": {rowSpacing: minBurstDelay / 1000, burstDelay: minBurstDelay, expectedCount: 1001},
+		"the chain is behind":          {rowSpacing: time.Millisecond, burstDelay: 500 * time.Millisecond, expectedCount: 501},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startedCount := 0
 			d := newCountingDispatcher(t, &startedCount)
 			d.options.MaxBatch, d.queues[0].uploads.limit = 50, 1<<20
-			d.getLinger = func() (delay, backlogDelay time.Duration) { return time.Hour, testCase.backlogDelay }
+			d.getLinger = func() (delay, burstDelay time.Duration) { return time.Hour, testCase.burstDelay }
 			for startedCount == 0 {
 				_ = d.addEntry(&entry{rows: make([]row, 1), queue: d.queues[0]})
 				time.Sleep(testCase.rowSpacing)

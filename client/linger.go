@@ -21,6 +21,8 @@ const (
 	// A busy client waits lingerPerJob for each unfinished job, up to maxBacklogLinger.
 	lingerPerJob     = time.Millisecond
 	maxBacklogLinger = time.Second
+	// minBurstDelay bounds the requests of a very busy firm. Below minBurstNetworkDelay, they cost more than the round trip that they save.
+	minBurstDelay, minBurstNetworkDelay = 25 * time.Millisecond, 60 * time.Millisecond
 )
 
 // lingerPolicy decides how long queued rows wait, by two rules. See journal/sdk-batching.md.
@@ -96,6 +98,18 @@ func (p *lingerPolicy) recordDeadline() {
 // getDelay returns the linger of a job whose first row arrives at now.
 func (p *lingerPolicy) getDelay(now time.Time) time.Duration {
 	return max(min(p.getFreeDelay(now), p.maximum), p.minimum)
+}
+
+// getLinger is dispatcher.getLinger.
+func (c *Client) getLinger() (delay, burstDelay time.Duration) {
+	// Nodes that answer slowly are short of CPU, and a request costs them as much as many rows.
+	busyDelay := min(time.Duration(c.pool.meanResponseTime.Load()), c.options.MaxLinger)
+	backlogDelay := max(getBacklogDelay(c.activeJobCount.Load(), c.activeRowCount.Load()), busyDelay)
+	delay = max(c.linger.getDelay(time.Now()), backlogDelay)
+	if time.Duration(c.pool.networkDelay.Load()) < minBurstNetworkDelay {
+		return delay, delay
+	}
+	return delay, max(backlogDelay, minBurstDelay, c.options.Linger)
 }
 
 // getBacklogDelay returns the least linger while jobCount jobs and rowCount rows are unfinished.

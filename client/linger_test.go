@@ -99,3 +99,14 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	requireDelay("stalled", midInterval.Add(time.Minute), 5000, 10_000, time.Second)
 	requireDelay("lightly loaded", recordBlock(4, 1), 100, 100, time.Millisecond)
 }
+
+func TestBurstEndsALingerEarlyOnlyIfNodesAreDistant(t *testing.T) {
+	const linger = 5 * time.Millisecond
+	c := &Client{pool: new(nodePool), options: Options{Linger: linger}, linger: newLingerPolicy(200*time.Millisecond, time.Second, time.Second)}
+	for networkDelay, expected := range map[time.Duration]time.Duration{40 * time.Millisecond: 200 * time.Millisecond, 160 * time.Millisecond: minBurstDelay} {
+		c.pool.networkDelay.Store(int64(networkDelay))
+		if _, burstDelay := c.getLinger(); burstDelay != expected {
+			t.Errorf("the burst delay is %s at a network delay of %s, expected %s", burstDelay, networkDelay, expected)
+		}
+	}
+}

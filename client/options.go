@@ -17,7 +17,7 @@ type Options struct {
 	// Linger is how long a transfer waits for others to share its signature (default 5 ms).
 	Linger time.Duration
 	// MaxLinger replaces Linger under sustained load, at times when the next block is known to be far
-	// off (default: a fifth of the block interval). A firm with about 160 waiting rows waits less, and a backlog may lengthen the wait.
+	// off (default: a fifth of the block interval). Between continents a firm with 160 waiting rows waits less, and a backlog may lengthen the wait.
 	MaxLinger time.Duration
 	// MaxPending bounds the rows without a result; Submit blocks beyond it (default 524,288).
 	MaxPending int

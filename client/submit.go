@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -128,12 +127,7 @@ func (c *Client) initializeDispatcher() {
 	c.keylessQueue = newFirmQueue(nil, &c.pool.uploadDeadline, 1)
 	c.dispatcher = dispatcher{
 		lifetime: c.lifetime, options: &c.options, queues: []*firmQueue{c.keylessQueue}, startJob: c.startJob,
-		getLinger: func() (delay, backlogDelay time.Duration) {
-			// Nodes that answer slowly are short of CPU, and a request costs them as much as many rows.
-			busyDelay := min(time.Duration(c.pool.meanResponseTime.Load()), c.options.MaxLinger)
-			backlogDelay = max(getBacklogDelay(c.activeJobCount.Load(), c.activeRowCount.Load()), busyDelay)
-			return max(c.linger.getDelay(time.Now()), backlogDelay), backlogDelay
-		},
+		getLinger: c.getLinger,
 		failEntries: func(entries []*entry, cause error) {
 			c.tasks.Go(func() { c.failEntries(StatusUnknown, cause, entries...) })
 		},
