@@ -36,3 +36,33 @@ This archive has a snapshot every 120 heights, 720 times as often as by default;
 
 **Rejected.** Computing the account tree only at snapshots would save a quarter, but a faulty quorum's false state root in between would pass, and account proofs rest on it.
 Batching the certificates of several heights would save an estimated 4%.
+
+## On an idle machine
+
+The shared machine moved the CPU time of a transfer between 2.6 and 3.9 µs, so it could not decide the target. These runs are from an otherwise idle EPYC of 32 virtual cores without AVX-512 IFMA, with SeaweedFS on other cores, after settlement was added.
+Four validators wrote the archive: blocks of 15,000 UUID rows, a million accounts and a snapshot every 300 heights, which gives the larger archive four spans. Up to four rows of the table ran at once, on separate cores.
+Thousands of transfers a second, process start included. In the second run the virtual cores waited 94 s for the host.
+
+| Transfers | Cores | Spans at once | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|
+| 1.8 million | 1 | 1 | 382 | 395 | 487 |
+| 1.8 million | 4 | 1 | 860 | 871 | 886 |
+| 18 million | 1 | 1 | 487 | 410 | 490 |
+| 18 million | 2 | 1 | 779 | 622 | 768 |
+| 18 million | 4 | 1 | 966 | 953 | 1,123 |
+| 18 million | 4 | 2, the default | 1,410 | 1,097 | 1,350 |
+| 18 million | 4 | 4 | 1,533 | 1,285 | 1,523 |
+| 18 million | 8 | 4, the default | 2,512 | 1,827 | 2,290 |
+
+```sh
+taskset -c 0-3 zuvaro archive verify --genesis genesis.json --s3-endpoint URL --json --parallelism 4 --to-height 1200 s3://BUCKET/PREFIX
+```
+
+One core meets the target, except where loading the genesis state is a tenth of the run. The rate scales, but not at 400,000 a core: four cores give 2.7 to 2.9 times one, and eight 4.5 to 5.2 times.
+Two cores of a span are busy for 84% of the time, because execution is half of the work and mostly serial; and the CPU time rises by a fifth or more, partly because each span loads two snapshots.
+
+| Option | Outcome |
+|---|---|
+| One span for each core by default | 9 to 17% faster on four cores. Not chosen: it doubles the states in memory, and the flag offers it |
+| Let only the next span read the snapshot between two | Not built. It saves 0.4 s a span, which is nothing with daily snapshots, and both reads of one object are what joins two spans if the storage changes meanwhile |
+| `GOGC=400` | 1 to 3% less CPU time in two pairs of runs, which is within the noise |

@@ -95,4 +95,22 @@ Receipts of 100 random pruned rows with `zuvaro transfer get`, process start and
 The server is on loopback. A remote one adds three round trips and the transfer of a 0.6 MB frame.
 
 `archive repair` copied the larger archive between two prefixes in 72 s: 375,000 transfers a second, on 1.2 of four cores. That is 15 days for a year of history, and far from the roofline: one
-goroutine compresses and uploads, and the read-back follows. Copying the frames of a source with the same segment length would avoid most of it, and was not built.
+goroutine compressed and uploaded, and the read-back then authenticated every height a second time.
+
+## A faster repair
+
+A full block is a frame of its own, whatever the segment length, so its compressed bytes can be copied once it is authenticated. And an object whose SHA-256 is that of the bytes
+just written needs no second authentication. CPU seconds for 2.7 million transfers and one snapshot, S3 to S3, in alternating runs on a shared Xeon:
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 9.9 | 11.4 | 8.6 |
+| Only the copy of frames | 6.6 | 7.5 | 6.7 |
+| Only the read-back by hash | 7.3 | 8.9 | 8.3 |
+| **Both** | **5.5** | **5.6** | **5.6** |
+
+The last three also read 32 heights ahead instead of 8, to cover the upload of a part; that was not timed alone. A frame that is larger than its content is compressed again, so a source cannot pad the copy.
+If the hash differs, as when a running writer has created the object first, the full check decides.
+
+On four cores of an idle EPYC, 18 million transfers in segments of 100 heights took 19.8, 20.0 and 25.2 s: 710,000 to 900,000 a second, or **6 to 8 days for a year**. It uses 1.3 cores, because the upload of a part, the read-back and
+the snapshots still run in turn. A link of 1 Gbit/s would allow 1.6 million a second, since each byte is downloaded twice. Overlapping the segments could approach that, and was not built: each must follow its predecessor before it becomes visible.

@@ -97,6 +97,42 @@ Without filters a miss takes exactly three reads, and a hit four. Pebble's call 
 The cold runs at 15,000 miss the target of 5%. A cold read costs 25 µs of CPU on this virtual disk, and the median rose by 100 to 500 ms, probably because a second's lookups then miss their block.
 Those three cores did the lookups of a whole consortium. A node that checks far more than 3,500 rows a second needs spare cores, or a page cache of 4.6 bytes a reference.
 
+## Cold reads
+
+The model's miss came from the CPU time of blocking reads: each one sleeps, wakes, and makes the Go scheduler hand over its thread. Random reads of 3 KiB from an evicted table, in calls of 50; two runs each:
+
+| Way to read | CPU a read, µs | Wall time a read, µs |
+|---|---|---|
+| One after another | 24, 25 | 60, 70 |
+| 16 goroutines, as before | 24, 23 | 32, 29 |
+| **`POSIX_FADV_WILLNEED` for all, then one after another** | **7.2, 8.0** | **13, 15** |
+| `io_submit` with `O_DIRECT` | 4.7, 5.0 | 17, 28 |
+
+The hint replaced the goroutines. Direct reads were rejected: they bypass the page cache, which serves a young table at 2 µs. A lookup gives hints only once a read has been slow, so a cached table pays no second system call.
+
+One validator at 15,000 rows a second with 200 million earlier references, evicted twice a second, in alternating runs of 30 s:
+
+| | p99, ms | The validator's CPU, s |
+|---|---|---|
+| New chain | 1,026, 1,031, 1,031 | 4.9, 5.1, 5.2 |
+| Goroutines | 1,056, 1,066, 1,065 | 12.2, 12.4, 12.9 |
+| Hints | 1,034, 1,035, 1,045 | 9.2, 9.2, 9.5 |
+
+## The number of reads
+
+Two cases exceeded three tables for long.
+
+- **An upgraded chain.** The docs said that its legacy log adds one table. It added up to three, because it had the merge rule of a log that grows. It is now merged into one when it has ended.
+- **A merge of the two oldest tables,** which takes hours after some years, allowed two more behind it. Now only one follows. Rewriting that one at each flush is what the newest table costs anyway.
+
+So a hit reads three tables and a page. A fourth table remains on an upgraded chain, during a merge of the two newer tables, and between a flush and its merge. In each case one of the four was written at the last flush,
+so it is in the page cache unless memory is very short, and it has a filter while it is small. The bound of four is therefore on reads of old data, not on system calls. After an import there are more tables until its last merge ends.
+
+| Rejected on paper | Why |
+|---|---|
+| Stop at the first match | A match is only probable, so the search would have to resume after its block is read. A mistake there is a double payment, and a hit in the last table gains nothing |
+| Two tables on an upgraded chain | Each pair is written about 420 times instead of 82 after a year of the largest firm |
+
 ## Damage and errors
 
 Every read is checked, so damage is never a miss. `zuvaro_index_damage_total` counts it. While a firm's index is incomplete, other nodes check and attest its references.
