@@ -49,3 +49,10 @@ These were compared by reading; only the first row was also run in its old form.
 | `serveExtension` | 30 rounds of requests instead of 5 | Stricter: its negative cases could pass before the forged block arrived |
 | `TestRandomInstructionsKeepTheInvariants` | More revocations; the short run has 3 seeds and no check of coverage | The full run keeps 12 seeds and that check |
 | The gateway's tests of camt.056, `SttlmTmReq` and `deadline` | They expected refusals of what now works | The features and their bad inputs are tested instead |
+
+## The start of the 20 heights in `partition-return`
+
+The scenario counted from the heal for all four kinds of planted conflict, and failed on two saturated cores with 22 and 23 heights of 200 ms. The promise counts from when an honest node has verified the offense.
+One kind is a vote on the returning validator and another elsewhere, and the first is forwarded only once its holder has caught up to that height. So the count included a catch-up, whose time depends on the machine.
+Each offense now counts from the last height at which none of the nodes that can find it listed it, and never from before the heal. All must still be proved within 10 s of the heal.
+Beside four busy loops on two cores, four runs had 3 or 4 heights, where the old count was 18 to 31. A wrong guess: without catch-up's pause after small blocks, the old count was no lower.
