@@ -40,17 +40,26 @@ stop_cluster() {
 
 list_node_pids() { for name in "$@"; do cat "$(find devnet -path "*/$name/node.pid")"; done; }
 
+wait_until() {
+  for _ in {1..200}; do "$@" &>/dev/null && return; sleep 0.05; done
+  echo "timeout after 10 s: $*" >&2
+  return 1
+}
+
+has_own_namespace() { [[ $(readlink "/proc/$1/ns/net") != $(readlink /proc/self/ns/net) ]]; }
+
 # Each machine is a network namespace, 40 ms from the others through wanswitch. The load has a direct link to each.
 start_machines() {
   local hosts=() start_pids=() machine pid
   taskset -c "$(list_cores 4 2)" "$WORK_DIRECTORY/wanswitch" -network regional &
   helper_pids+=($!)
+  wait_until ip link show site4
   for index in {0..15}; do hosts+=("10.200.0.$((1 + index % 4))"); done
   "$zuvaro" devnet init --dir devnet --public-metrics --hosts "$(IFS=,; echo "${hosts[*]}")" "$@" >/dev/null
   for machine in 1 2 3 4; do
     unshare --net sleep infinity &
     pid=$! helper_pids+=($!)
-    while [[ $(readlink "/proc/$pid/ns/net") == $(readlink /proc/self/ns/net) ]]; do sleep 0.01; done
+    wait_until has_own_namespace "$pid"
     ip link set "site$machine" netns "$pid"
     ip link add name "machine$pid" up type veth peer name load netns "$pid"
     ip address add 10.201.0.1/32 dev "machine$pid"
@@ -129,7 +138,7 @@ print_result() {
 # find_capacity moves the rate by a factor of 1.5 until it has passed the capacity, and then bisects twice, to 11%.
 find_capacity() {
   local low=0 high=0 rate
-  case $cluster in rows1) rate=18000 ;; rows50) rate=100000 ;; *) rate=12000 ;; esac
+  case $cluster in rows1) rate=12000 ;; rows50) rate=80000 ;; *) rate=7000 ;; esac
   while ((low == 0 || high == 0 || high * 100 > low * 112)); do
     ((rate >= 100)) || { echo "$cluster: no rate of at least 100 rows a second has a p99 of at most 3 s" >&2; exit 1; }
     start_load --rate "$rate" --duration 12s
@@ -137,6 +146,8 @@ find_capacity() {
     timeout 20 tail --pid "$load_pid" --sleep-interval 0.1 -f /dev/null || kill "$load_pid"
     wait "$load_pid" || true
     stop_cluster
+    # A run that was ended during its check has a failed one too, but its last rows were late.
+    if jq -e '.max_ms != null and .max_ms <= 3000 and .model_check != "passed"' run/summary.json &>/dev/null; then cat bench.log >&2; exit 1; fi
     if jq -e '.p99_ms != null and .p99_ms <= 3000 and .model_check == "passed"' run/summary.json &>/dev/null; then low=$rate; else high=$rate; fi
     rate=$(awk -v low="$low" -v high="$high" 'BEGIN { printf "%d", !high ? low * 1.5 : !low ? high / 1.5 : sqrt(low * high) }')
   done
@@ -228,7 +239,7 @@ if [[ -n ${IS_CASE_PROCESS:-} ]]; then
   exit
 fi
 ((${#cores[@]} >= 6)) || { echo "the affinity mask has ${#cores[@]} cores, expected at least 6" >&2; exit 2; }
-(($# > 0)) || set -- {rows50,rows1,links}/all5 pinned/flood {rows50,rows1,links,slow}/all2 {rows50,rows1}/one2 {rows50,rows1}/{step,cold} {links,slow}/cold
+(($# > 0)) || set -- {rows50,rows1}/all5 pinned/flood {links,rows50,rows1,slow}/all2 {rows50,rows1}/one2 {rows50,rows1}/{step,cold} {links,slow}/cold
 if [[ -z ${WORK_DIRECTORY:-} ]]; then
   WORK_DIRECTORY=$(mktemp -d)
   trap 'rm -rf "$WORK_DIRECTORY"' EXIT
