@@ -72,7 +72,7 @@ client to resend takes half, the next a quarter, and 34 of 48 clients of one fir
 ## Reads and reruns
 
 Status calls shared the payment lane, and so did reruns, which look like payments until their lookup ends. Status calls now have a lane, and a
-call whose rows all turn out to be old moves to the read lane, which is charged its time. While commits are late, those lanes work a fifth of the time.
+call whose rows all turn out to be old moves to the read lane, which is charged its time. While commits are late, those lanes worked a fifth of the time, and now [share one budget](overload-on-real-processes.md#a-flood-took-a-quarter-of-the-goodput).
 
 ## Results, and what is still missed
 

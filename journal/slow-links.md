@@ -68,7 +68,7 @@ Any parent can make it, so it may only ration repairs. It adds 250 ms to the bun
 ## What remains
 
 The mean is 72% of the capacity at twice and at five times that load, against 90% for processors. In the bad seeds one proposer still names bundles that a machine lacks, the round
-is lost, and that machine then fetches whole blocks. No overload was measured on real links.
+is lost, and that machine then fetches whole blocks. [Real links](overload-on-real-processes.md#slow-links-collapsed) did worse.
 
 ## The bad seeds
 
