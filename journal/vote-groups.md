@@ -270,5 +270,9 @@ At 1,000 simulated validators with such messages and a tenth cut off, the steps 
 
 A fourth or fifth aggregator, which gets timeouts, complaints and retries, has no lane. It sends only after 300 ms without a certificate, because its paths to the committee are idle. That has no measurement of its own.
 
+With the lanes, 2,000 seeds of random faults with forced groups broke no promise, and the [accountability cases](#accountability-at-1000-validators) were simulated again, one run each.
+The split votes were committed after 3 heights and 1. Every node had the proof of the fork after 4.9 s, within the 10 s but later than before, which was not traced.
+The p99 was 1.10 s with the evidence flood and 1.21 s with the old votes, against 1.07 s, and no round was lost.
+
 **Not built.** A proposer that knows that it is behind through its own load could give up its turn at once, as in a small set. The others may not conclude that from its height,
 because faulty proposers can keep an honest one a few heights behind ([fair-schedule.md](fair-schedule.md)). It would have saved one of the first run's two large delays.
