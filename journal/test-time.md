@@ -24,3 +24,10 @@ The wrong guess was that cheaper fixtures would suffice. The simulations have fl
 The stages ran in turn. For most of the test stage's 632 s only the process tests ran, one after the other, and the race stage started its longest package, of 424 s, last.
 Now the longest packages start first, and on 24 or more cores the process tests and the fuzzers have a quarter of the cores while the other tests have the rest.
 One queue for all packages would be simpler, but would run the process tests beside seven race-instrumented simulations; separate cores give them less interference than before.
+
+The first run of the lanes, on 28 shared cores, took 187 s for the tests and 635 s for the race stage, beside 599 s for the process tests and 602 s for the fuzzers.
+The fuzzers had inherited the rule of four cores for each package, and so ran one at a time on seven. They now have two cores each. The race stage ends with the simulator, at 530 s.
+
+## Result
+
+`go test -count 1 -short ./...` took 178 s on two cores of a loaded machine after a first round of skips, and 140 s after a second. Both include linking, with a warm build cache.
