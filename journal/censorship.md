@@ -41,6 +41,9 @@ Seed 107,167 showed one cause. The second pass came 500 ms after the due time, a
 nothing that had been too young for the first pass. The second pass now follows the first by 500 ms (`TestCensorAfterASlowDecisionLosesItsTurns`). With 40 global validators at 500 a second for 60 s and
 30% censors, the p99 of three seeds went from 2.27, 2.61 and 2.21 s to 2.15, 2.50 and 2.40 s, which is within the noise.
 
+**Still open:** `censor-escapes-after-slow-height` (seed 50,523). Both passes take only what had arrived by the first, since a later bundle may just have missed an honest cut. So that bundle is first offered in the next height,
+too late to bind a block that comes early. Offering it too was not built: every slow honest height would then cause offers from all validators, just when they are busy.
+
 ## Choices
 
 - **When to offer.** The first plan judged only offers from a whole height earlier. A bundle survives that long only if two censors follow each other, so a lone censor would never be reported.

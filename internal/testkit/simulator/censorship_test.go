@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -25,26 +27,41 @@ func TestConsecutiveCensorsLoseTheirTurnsWithoutALostRound(t *testing.T) {
 	})
 }
 
-// The batch is too young for the first offer pass of a height that decides slowly. The next block is due at once.
-func TestCensorAfterASlowDecisionLosesItsTurns(t *testing.T) {
+// checkCensorAfterSlowDecision shows all validators a batch batchLead before a block is due, whose decision takes decisionTime.
+// The next block is due at once, and omits the batch too.
+func checkCensorAfterSlowDecision(t *testing.T, batchLead, decisionTime time.Duration) (err error) {
 	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
 		s.enterHeight(firstByzantineHeight - 1)
 		s.adversary.strategy.proposalRate = 0
 		s.enterHeight(s.height + 1)
-		s.runFor(550 * time.Millisecond)
+		s.runFor(s.view.Parameters.GetBlockInterval() - batchLead)
 		bundle := s.workload.newBatch(s.commits.tip - 1)
 		for _, holder := range s.honest {
 			s.showBundle(holder, bundle)
 		}
-		s.runFor(450 * time.Millisecond)
+		s.runFor(batchLead)
 		s.dropSteps(types.Precommit)
 		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
 		precommit := s.awaitVotes(types.Precommit, 0, s.honest...)
-		s.runFor(650 * time.Millisecond)
+		s.runFor(decisionTime)
 		s.healNetwork()
 		s.showCertificate(precommit, s.honest...)
 		s.enterHeight(s.height + 1)
 		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
-		s.requireCondition(s.isDemotedAfterTurn(), "the proposer omitted a batch that had waited for 1.1 s, and is not demoted")
+		if !s.isDemotedAfterTurn() {
+			err = fmt.Errorf("the proposer omitted a batch that had waited for %v, and is not demoted", batchLead+decisionTime)
+		}
 	})
+	return err
+}
+
+// The batch is too young for the first offer pass.
+func TestCensorAfterASlowDecisionLosesItsTurns(t *testing.T) {
+	if err := checkCensorAfterSlowDecision(t, 450*time.Millisecond, 650*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCensorOfABatchThatArrivedAfterTheOfferPassLosesItsTurns(t *testing.T) {
+	knownissue.ExpectFailure(t, "censor-escapes-after-slow-height", checkCensorAfterSlowDecision(t, 300*time.Millisecond, 1300*time.Millisecond))
 }
