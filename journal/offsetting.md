@@ -34,7 +34,7 @@ credit that it loses, so one firm's worst case is quadratic in its share; that i
 
 A longer queue is covered by a cursor. At first it advanced by a whole share. The author of the independent model pointed out that two cursors then move in lockstep, and two
 rows that offset each other may never be candidates together. It now advances by a part of the share that a hash of the height and the firm selects. A ring through many long queues still
-needs luck. Choosing candidates by following credits from account to account would fix that, and is not built.
+needs luck. Choosing candidates by following credits from account to account would fix that, and is not built. `TestTwoRowsInsideLongQueuesOffsetEachOtherWithinTenBlocks` is expected to fail until then.
 
 Daily thresholds are cumulative over the set: ten rows of 60% of a threshold each pass alone. A row that fails only together with older ones is dropped, not ended, and the fit is computed again.
 Cycles take no part, because they are net already and one can exceed a share.

@@ -4,8 +4,8 @@
 5.5 µs. Cores beyond the third added little. The targets were a third of each cost, 750,000 transfers a second on four validators with
 six cores each, and five times the rate of one core.
 
-**Result.** The cost with a full index is a quarter, and 750,000 a second fit the default limits. **Missed:** where a validator indexes only some firms, the costs are 72% and
-51% of the earlier ones; and six cores give 2.6 times the rate of one.
+**Result.** The cost with a full index is a quarter, and 750,000 a second fit the default limits. With one row a signature the cost is a third with AVX-512, and over 40% without.
+**Missed:** at 50 rows, a validator that indexes only some firms has about two thirds of the earlier cost; and six cores give 2.7 to 3.0 times the rate of one. [The second pass](#a-second-pass) has the latest figures.
 
 This page covers decoding, the relay's hashing, execution and the trees. The totals include the new reference tables, statement files and signature code.
 
@@ -79,7 +79,7 @@ small reference tables had no filters, spent 1.25 µs a transfer on them. It rea
 A validator that catches up on one-row batches executes 117, 207, 258, 343 and 354 thousand a second on 1, 2, 4, 6 and 8 cores. With two jobs, 0.4.0 had stopped at 82,000 on a Xeon.
 
 Five times the rate of one core would be 1.7 million. At 878,000 the validators used 3.7 to 4.8 of their cores and the load 4.5 of its 8, and the largest firm, with 48% of the rows, lagged most.
-**That limit was not isolated.** The candidates are that firm's single entry node and client, and the proposer's budget, which counts the time in which any job runs and so does not see idle cores.
+**That limit was not isolated then.** The candidates were that firm's single entry node and client, and the proposer's budget, which counts the time in which any job runs and so does not see idle cores.
 The serial stage takes 0.4 µs, which allows 2.5 million.
 
 ## Distance to the roofline
@@ -118,6 +118,88 @@ AVX-512, and the fixed cost about 5.8.
 **Wrong guesses.** That cache misses were the tree's cost: hashing is over half of it. That a lookup's buffers stayed on the stack: they escaped through the hash function,
 and one call a row allocated 2.7 GB in ten seconds. Only a profile of a running node showed that. And that the log write, at 390 ns in one profile, was the log's fault: the virtual machine
 was supplying fresh pages, and the same write takes 50 to 80 ns otherwise.
+
+## A second pass
+
+**Problem.** Three targets were still missed: 3.7 µs against 1.7, 24.7 against 17.7, and a growth of 2.6 against 5. Profiles of 20 validators on the Xeon were flat at 50 rows. At one row
+they had many small allocations and single hashes for each batch.
+
+### Each change by itself
+
+Builds were compared at once on the same cores, where nothing else is stated.
+
+| Change | Method | Before | After |
+|---|---|---|---|
+| The challenge is reduced by words, in variable time, and table entries are selected eight digits at once | Lowest ns a signature of `BenchmarkVerify`, alternating: IFMA; AVX2 | 2,085; 4,852 | 1,903; 4,525 |
+| A bundle's batches share three allocations, and a sort finds repeated ones | `BenchmarkBlock` changed to one row a batch, ns, two runs | 476, 547 | 334, 395 |
+| The relay reuses its lists of batches | The same | 358, 363 | 287, 318 |
+| Salt seeds on 16 lanes | The same, for all preparation | 506, 525 | 396, 437 |
+| The verifier hashes its digests on 16 lanes, and reuses its lists and messages | Its time outside Ed25519, from one profile each | 728 | 505 |
+| **All of these** | 12 validators at one row a signature, µs, two runs | 25.2, 24.2 | 23.3, 22.3 |
+| Statements skip the rows between two firms that the node does not keep | One profile each, with four firms, ns | 106 | 68 |
+| The block budget counts idle cores | Work that it allowed on six cores, under load; see below | At most 1.6 million | 1.3 to 2.5 million |
+
+The budget had charged a block for all time in which any job ran. From four cores on, it now charges the time of execution plus that of the jobs divided by half of the cores, if that is less.
+Its own gain in goodput is **not known**: the one run without it reached 583,000 a second, against 937,000 with it, but was also the first on a fresh machine, whose host was busy.
+
+### Tried, and not kept
+
+| Option | Result |
+|---|---|
+| Profile-guided optimization, with the profiles of both loads | 4.51 and 4.36 µs against 4.29 and 4.24; at one row, 23.6 against 22.8. The hot code is assembly or waits for memory |
+| Huge pages, requested only while an array is first touched | 90 ns of 1,770 in `BenchmarkBlock`, and no advice outlives the array. But a state of a million accounts took 0.79 s instead of 0.32 s to build, which a restart cannot afford |
+| Account leaves without a copy of their records | 4 ns |
+| A collection every 6 s instead of 3 | 1.3 to 2.5% in three pairs, for 344 MB instead of 318 |
+| Reserving a statement buffer at once | Its growth had been 42 of the 181 MB that a step to 80,000 a second first touches. The sum stayed at 179: the collector's goal decides it, and other allocations took those pages |
+| A whole slice's keys on a second core, joined before the balances | The serial stage took 338 to 446 ns against 384 to 440. The waiting goroutine probably resumes on the other core, without its cache |
+| Keys on a second core, a run of 256 rows ahead (commit `c11edc03`) | 274 to 302 ns against 321 to 366, on busy cores, for 35 ns more in all, and a spin loop. Reverted, because that stage does not limit the rate yet. It was not run in a cluster |
+
+### Totals
+
+`45a4393e`, alternating with 0.4.0, with every answer checked. First 20 validators and the load on six cores of the Xeon, with AVX-512, for 30 s at load averages of 40 to 76:
+
+| µs a transfer and validator | 0.4.0 | `45a4393e` | Ratios |
+|---|---|---|---|
+| 30,000 a second | 6.77, 6.00, 6.21 | 3.90, 4.00, 4.15 | 0.58 to 0.67 |
+| 4,000 a second, one row a signature | 61.9, 54.1, 61.7 | 20.1, 18.8, 19.7 | 0.32 to 0.35 |
+
+One earlier pair under `GODEBUG=cpu.avx512f=off` gave 5.51 and 4.06 µs, and 60.4 and 25.8. The only run of these changes on the EPYC lost much of its time to the host, and took 4.8 and 30.4 µs.
+
+Then four validators on the idle EPYC, on a young index. The runs at 1,300,000 had `max_block_work=3000000`, 128 MiB and one load process for each firm, and took 12 s; the others took 9 s.
+
+| Cores a validator | Release | Offered a second | Goodput, thousands | p99, s | µs a transfer |
+|---|---|---|---|---|---|
+| 1 | 0.4.0 | 110,000 | 107, 107, 84 | 2.2 to 2.8 | 9.6 to 10.4 |
+| 6 | 0.4.0 | 280,000 | 269, 219, 260 | 2.6 to 3.2 | 13.0 to 13.6 |
+| 1 | `45a4393e` | 420,000 | 374, 367, 380 | 3.8 to 5.1 | 2.5 to 2.8 |
+| 6 | `45a4393e` | 1,300,000 | **1,132, 1,044, 1,011** | 7.6 to 11.9 | 3.5 to 3.8 |
+
+The run at 750,000 a second with the default limits was not repeated.
+
+### What remains
+
+**The rate.** The serial stage is not the limit: it is busy for less than half of a second, and the validators used 3.1 to 4.2 of their cores. The three smaller firms had a p99 of 1.7 to 2.1 s, once 4.1 s. Only the
+largest fell behind, at 7.9 to 12.6 s. It offers 620,000 rows a second through one client and one entry node, whose admission window opens over the first seconds, and whose payment slots were busy for 1.5 to 1.8 s of their 3 a height.
+Which of those three binds was not isolated. With one load process for all firms, every firm had a p99 above 6 s, so the earlier 878,000 was probably the limit of that process's one submitting goroutine.
+
+Five times cannot be reached by scheduling alone. A transfer costs 2.5 µs on one saturated core and 3.6 on six, where the index is also four times as large. Six full cores would give 4.2 times.
+
+**The cost.** Nanoseconds a transfer at 30,000 a second, from a profile on the Xeon before this pass, which changed them by about 3%:
+
+| Stage | Now | Roofline | What would lower it |
+|---|---|---|---|
+| Accounts tree, with its commit | 510 | 200 | Fewer hashes, so another format. Storing the leaves would save an estimated 55 ns for 32 MB |
+| Execution, window and reference digests | 480 | 180 | About half is cache misses |
+| Preparation, decoding and batch ids | 530 | 180 | Half is hashing at the kernel's limit |
+| Ed25519 | 220 | 90 | Larger calls |
+| Peer links, relay, mempool and log | 640 | 110 | Fewer messages: a height has 145 each way |
+| BLS | 300 | | Fewer than four calls a height |
+| Go's scheduler and monitor thread | 330 | | Fewer than 660 wake-ups a second |
+| Indexes, API, collection and the rest | 770 | | |
+
+The rows without a roofline sum to 1.4 µs, so 1.7 needs changes of the protocol and the formats.
+
+**Wrong guess:** that some one stage was serial. Two changes that shortened execution were built before a run showed the latency of each firm.
 
 ## Memory
 
