@@ -53,7 +53,7 @@ func (s *blockSelector) selectBlock(ctx context.Context, minHeight, maxHeight ty
 		return checkedBlock{height: maxHeight}, nil
 	}
 	block := s.chain.findHighestBlock(minHeight, maxHeight)
-	if linked := s.chain.lineage.findBlock(maxHeight); linked != nil && linked.GetHeight() >= minHeight && linked.isOfProtocol4() {
+	if linked := s.chain.lineage.findSignableBlock(minHeight, maxHeight); linked != nil {
 		if block == nil || block.GetHeight() <= linked.GetHeight() {
 			return newCheckedBlock(linked), nil
 		}
@@ -65,7 +65,7 @@ func (s *blockSelector) selectBlock(ctx context.Context, minHeight, maxHeight ty
 	if block != nil {
 		maxHeight = block.GetHeight()
 	}
-	block, err := s.fetchLinkedBlock(ctx, maxHeight)
+	block, err := s.fetchLinkedBlock(ctx, minHeight, maxHeight)
 	if err != nil || !block.isOfProtocol4() {
 		return checkedBlock{height: maxHeight}, err
 	}
@@ -79,13 +79,13 @@ func (s *blockSelector) refreshLineage(block *provenBlock) {
 			defer s.isRefreshing.Store(false)
 			ctx, cancel := context.WithTimeout(s.lifetime, witnessTimeout)
 			defer cancel()
-			_, _ = s.fetchLinkedBlock(ctx, block.GetHeight())
+			_, _ = s.fetchLinkedBlock(ctx, block.GetHeight(), block.GetHeight())
 		}()
 	}
 }
 
-// fetchLinkedBlock returns the block of height once it is in the lineage.
-func (s *blockSelector) fetchLinkedBlock(ctx context.Context, height types.Height) (block *provenBlock, err error) {
+// fetchLinkedBlock returns the block of height once it is in the lineage, or one from minHeight on that is there first.
+func (s *blockSelector) fetchLinkedBlock(ctx context.Context, minHeight, height types.Height) (block *provenBlock, err error) {
 	askAnyNode := func(send func(context.Context, *node) (*provenBlock, error)) (*provenBlock, error) {
 		return request[*provenBlock]{getCandidates: s.pool.getAllNodes, send: func(ctx context.Context, n *node) (*provenBlock, error) {
 			answer, err := send(ctx, n)
@@ -100,7 +100,7 @@ func (s *blockSelector) fetchLinkedBlock(ctx context.Context, height types.Heigh
 			return nil, err
 		}
 	}
-	return block, s.chain.extendLineage(ctx, block, func(blocks []*provenBlock) error {
+	return s.chain.extendLineage(ctx, minHeight, block, func(blocks []*provenBlock) error {
 		_, err := askAnyNode(func(ctx context.Context, n *node) (*provenBlock, error) {
 			return nil, s.chain.verifyBranch(ctx, n, blocks)
 		})
@@ -114,7 +114,7 @@ func (s *blockSelector) checkBlock(ctx context.Context, block checkedBlock) erro
 	if _, err := s.selectBlock(ctx, s.chain.getHeight(), s.chain.getHeight()); err != nil || block == s.genesisBlock || !s.chain.hasSeenProtocol4() {
 		return err
 	}
-	own, err := s.fetchLinkedBlock(ctx, max(block.height, 1))
+	own, err := s.fetchLinkedBlock(ctx, max(block.height, 1), max(block.height, 1))
 	if err == nil && block != newCheckedBlock(own) && (own.isOfProtocol4() || !block.hash.IsZero()) {
 		err = fmt.Errorf("the checked hash is %s, but block %d of the client's branch is %s", block.hash, own.GetHeight(), own.Header.GetHash())
 	}

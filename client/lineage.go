@@ -44,6 +44,14 @@ func (l *lineage) findBlock(maxHeight types.Height) *provenBlock {
 	return nil
 }
 
+// findSignableBlock returns the highest block from minHeight to maxHeight if it is of protocol 4, or else nil.
+func (l *lineage) findSignableBlock(minHeight, maxHeight types.Height) *provenBlock {
+	if block := l.findBlock(maxHeight); block != nil && block.GetHeight() >= minHeight && block.isOfProtocol4() {
+		return block
+	}
+	return nil
+}
+
 func (l *lineage) addBlock(block *provenBlock) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -58,12 +66,17 @@ func compareHeights(a, b *provenBlock) int { return cmp.Compare(a.GetHeight(), b
 // isOfProtocol4 reports whether a batch can sign the block's hash, and nodes serve history proofs under it.
 func (b *provenBlock) isOfProtocol4() bool { return b.Header.Context.Version >= types.ContextVersion4 }
 
-// extendLineage adds block. The first must not be below a saved block. verifyBranch is chainTracker.verifyBranch at some node.
-func (t *chainTracker) extendLineage(ctx context.Context, block *provenBlock, verifyBranch func(blocks []*provenBlock) error) error {
+// extendLineage adds and returns block, unless the lineage has one from minHeight up to it by then. Otherwise the callers, who
+// take turns, could need proofs faster than one round trip gives them. The first block must not be below a saved block.
+// verifyBranch is chainTracker.verifyBranch at some node.
+func (t *chainTracker) extendLineage(ctx context.Context, minHeight types.Height, block *provenBlock, verifyBranch func(blocks []*provenBlock) error) (*provenBlock, error) {
 	if t.lineage.turn.Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 	defer t.lineage.turn.Release(1)
+	if linked := t.lineage.findSignableBlock(minHeight, block.GetHeight()); linked != nil {
+		return linked, nil
+	}
 	blocks, tip := []*provenBlock{block}, t.lineage.findBlock(noHeightLimit)
 	if tip != nil {
 		blocks = append(blocks, tip)
@@ -74,13 +87,13 @@ func (t *chainTracker) extendLineage(ctx context.Context, block *provenBlock, ve
 	}
 	if highest, unlinked := t.findUnlinkedBlocks(blocks); len(unlinked) > 0 {
 		if err := verifyBranch(blocks); err != nil {
-			return fmt.Errorf("verify that block %d descends from block %d, which the client has seen: %w", highest.GetHeight(), unlinked[0].GetHeight(), err)
+			return nil, fmt.Errorf("verify that block %d descends from block %d, which the client has seen: %w", highest.GetHeight(), unlinked[0].GetHeight(), err)
 		}
 	}
 	if t.lineage.addBlock(block); tip == nil {
 		t.saved.replaceLoadedFiles(block)
 	}
-	return nil
+	return block, nil
 }
 
 // linkFirstBlock tries to start the lineage with a block from n, so that a run which only reads also replaces the saved blocks.
@@ -91,7 +104,7 @@ func (t *chainTracker) linkFirstBlock(ctx context.Context, n *node, block *prove
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.saved.linkTimeout)
 	defer cancel()
-	err := t.extendLineage(ctx, block, func(blocks []*provenBlock) error { return t.verifyBranch(ctx, n, blocks) })
+	_, err := t.extendLineage(ctx, block.GetHeight(), block, func(blocks []*provenBlock) error { return t.verifyBranch(ctx, n, blocks) })
 	if fork, isFork := errors.AsType[*ForkError](err); isFork {
 		return fork
 	}
