@@ -63,6 +63,6 @@ Its batches then often miss the next block too, while the entry node waits 300 m
 
 | Option | Why not |
 |---|---|
-| A field in the request that says that the firm's nodes are down | Not built. It would save those 300 ms, for the first requests only |
-| One round trip for a probe, instead of two | Not built. Probes wait behind the uploads of the same connection |
+| A field in the request that says that the firm's nodes are down | Not built; [a later rule](release-runs.md#failover) needs none. It would save those 300 ms, for the first requests only |
+| One round trip for a probe, instead of two | Built [later](release-runs.md#failover). The worry was that probes wait behind the uploads of the same connection |
 | Groups of several firms submit first too | Not built. Their check and attestation add up to 400 ms to 1% of the workload, which sets the healthy p99. But only a benchmark holds several firms' keys in one client |

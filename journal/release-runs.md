@@ -12,7 +12,7 @@ Hosts took 0 to 50% of a virtual machine's time, differently in each allocation,
 
 ## The slowest 1% between continents
 
-**Wrong guess:** that groups of several firms set the p99. They are 12 to 15% of the tail, and without them it falls by 9 to 20 ms.
+**Wrong guess:** that groups of several firms set the p99. They are 12 to 15% of the tail, and without them it falls by 8 to 20 ms.
 Three quarters of the tail were plain rows of the largest firms, at the clients' own site. With a distant proposer, their bundles of 300 to 800 rows missed a cut that was 150 to 300 ms away,
 while bundles of under 200 rows, sent later, made it. A linger of 200 ms fills more than TCP's initial window, and the link from an entry node to one distant root is idle for longer than its retransmission timeout.
 So the bundle took a second round trip.
@@ -42,7 +42,7 @@ Near witnesses could attest their rows 200 ms sooner, but only because this benc
 |---|---|
 | A probe is late after one round trip, not two. It fits any congestion window, and uploads ahead of it have their own allowance | One round trip, 200 ms at the furthest site, by construction; not timed alone |
 | Transfers that reach another firm's node go to witnesses at once, unless a validator of their firm has responded in the last 2 s. This needs no field in the request | 250 to 0 ms for the first attestation, in a test with a fake clock |
-| [A slow decision starts the probes of coming proposers](failure-tail.md) | Found here: two proposers that had been dead for 1.5 s cost one height 1.3 s, which was all of a p99 of 2.7 s |
+| [A slow decision starts the probes of coming proposers](failure-tail.md#slow-decisions-as-a-sign) | Found here: two proposers that had been dead for 1.5 s cost one height 1.3 s, which was all of a p99 of 2.7 s |
 
 With three cuts of four machines in one run of 60 s, the first two changes and the linger together moved the p99 from 2.14 to 1.74 s, and the worst firm's from 2.50 to 2.05 s; one run each.
 
