@@ -28,3 +28,26 @@ Under overload without faults, simulated goodput is unchanged: 26,300 to 26,900 
 - **A failing firm may fill only an eighth of the block's total.** Beside any real load it then got one bundle a block, so an honest firm whose rows had failed for a while could hardly recover.
 - **Wrong guess:** that the admission window prolongs a burst. A build whose window never shrinks had a p99 of 5.4 s, against 5.2 s. The wait only moved from the largest firms to all.
 - **Counting every failed row against its firm.** A valid block can repeat committed batches, so one faulty proposer could have made all firms failing. Review found this. Repeated and unauthorized batches no longer count.
+
+## Built and not kept: the backlog for a new child
+
+When a third of the relays fall silent together, the trees take several commits to heal. Bundles that were relayed meanwhile are missing at most proposers, and the others pull them once a block names them.
+In the traces, some stayed outside blocks for 13 to 19 s. So a parent sent each new child the relayed bundles that no slice had named, charged like a pull; about 40 lines.
+
+| Pairs of 60 s, without and with it | Pull requests a height | p99, s |
+|---|---|---|
+| `mixed-attacks`, seed 1 | 1,229; 534 | 20.0; 18.5 |
+| `mixed-attacks`, seed 2 | 918; 500 | 17.5; 10.2 |
+| `withholding` | 1,525; 1,393 | 52; 39 |
+
+The host took 15 to 35% of those runs' time, which overloaded the machine, so the p99s say little. Simulations of 56 to 100 validators showed no gain. Under overload parents change for harmless reasons,
+and it doubled the busiest uplink's traffic. It is the next thing to try, with the child asking for it only after it has had to pull.
+
+## What remains
+
+- **A burst needs more processors.** The machine executes 35,000 to 45,000 rows a second. In order of arrival, 5 s at 60,000 then leave the last row waiting 3 to 5 s; a p99 of 3 s needs about 50,000.
+- **`mixed-attacks` loses whole seconds.** Two faulty proposers in a row make a height last 3.8 to 5.2 s on this machine, which alone exceeds the target. The backlog then drains at little more than the load.
+- **Faulty relays shrink the block budget,** because the wait for pulls counts as check time: 20,000 to 50,000 after lost rounds, with validators checking for a fifth of the time.
+- **A flood's first block** can hold 130,000 failing rows, since no firm has a record yet.
+- **An attacker whose rows settle** still gets its power's share and all that is free. No scenario measures that.
+- **Partial forwarding** is still [open](silent-relays.md). Rationing by an entry firm's history reached only 1.9 s. Rationing by the pulls that a proposer sees was rejected on paper: a faulty root could request an honest firm's bundles.
