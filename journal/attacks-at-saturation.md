@@ -40,7 +40,7 @@ In the traces, some stayed outside blocks for 13 to 19 s. So a parent sent each 
 | `mixed-attacks`, seed 2 | 918; 500 | 17.5; 10.2 |
 | `withholding` | 1,525; 1,393 | 52; 39 |
 
-The host took 15 to 35% of those runs' time, which overloaded the machine, so the p99s say little. Simulations of 56 to 100 validators showed no gain. Under overload parents change for harmless reasons,
+Those runs waited for the host for 17 to 52% of the processor time that they used, which overloaded the machine, so the p99s say little. Simulations of 56 to 100 validators showed no gain. Under overload parents change for harmless reasons,
 and it doubled the busiest uplink's traffic. It is the next thing to try, with the child asking for it only after it has had to pull.
 
 ## What remains
@@ -51,3 +51,19 @@ and it doubled the busiest uplink's traffic. It is the next thing to try, with t
 - **A flood's first block** can hold 130,000 failing rows, since no firm has a record yet.
 - **An attacker whose rows settle** still gets its power's share and all that is free. No scenario measures that.
 - **Partial forwarding** is still [open](silent-relays.md). Rationing by an entry firm's history reached only 1.9 s. Rationing by the pulls that a proposer sees was rejected on paper: a faulty root could request an honest firm's bundles.
+
+## Results
+
+200 validators on 32 EPYC cores without AVX-512, at `45a4393e`, without the trace. One run each, not alternated with an older build. The model check passed in all.
+
+| Load | p99, s | Slowest, s | Earlier p99, s | Time waiting for the host, of processor time used |
+|---|---|---|---|---|
+| `resource-exhaustion`, 120 s | 1.8 | 2.6 | 45, 52 | 0% |
+| `withholding` | 2.8 | 3.8 | 3.5 | 3% |
+| `transfer-censorship` | 2.9 | 3.9 | 2.1 | 0% |
+| `mixed-attacks` | **4.5** | **5.9** | 7.8 | 0% |
+| 50 validators are killed at second 5 of 60, and restarted at 20 | **6.2** | 8.0 | | 8% |
+| 60,000 a second from second 20 to 25 of 60 | **17.7** | 20.6 | | 16% |
+
+The last two depend on the host more than on the build. Traced runs of 32 to 40 s with some of these changes had 2.6 s for the catch-up and 5.2 and 5.4 s for the burst while the host took under 1%,
+and 11.6 s for the burst with 3%. That run also had the wider window, so a cost of that change in a burst is not ruled out. Why censorship was slower than in its earlier run is unknown; its p99 comes from two stalls of 3 s.
