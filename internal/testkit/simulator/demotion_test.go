@@ -2,11 +2,13 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -245,4 +247,30 @@ func TestValidatorThatGetsTheParentLateReportsNoHonestOmission(t *testing.T) {
 		releaseBlock()
 		s.enterHeight(s.height + 3)
 	})
+}
+
+// The proposer gets two blocks from the future late and at once, and counts its interval from then.
+func TestHonestProposerKeepsItsTurnsAfterLateBlocksFromTheFuture(t *testing.T) {
+	var violation error
+	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
+		s.enterHeight(firstByzantineHeight - 1)
+		s.adversary.strategy.proposalRate = 0
+		proposer := s.nodes[s.view.PredictProposer(firstByzantineHeight+2, 0)]
+		s.enterHeight(firstByzantineHeight)
+		s.runFor(s.view.Parameters.GetBlockInterval())
+		releaseBlock := s.withholdBlock(s.height, proposer)
+		s.sendBlock(newFaultyBlock(s.view, 0, s.getBlockTimeAfter(1900*time.Millisecond), nil), s.honest...)
+		s.awaitCommit(time.Minute, s.height, s.listOtherNodes(proposer)...)
+		s.height, s.view = s.height+1, s.commits.views[s.height+1]
+		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+		s.runFor(600 * time.Millisecond)
+		releaseBlock()
+		s.enterHeight(s.height + 1)
+		s.complainers = map[complaintKey]keySet{}
+		s.runFor(2 * time.Second)
+		if s.violation != nil && strings.Contains(s.violation.Error(), "a complaint against honest") {
+			violation, s.violation = s.violation, nil
+		}
+	})
+	knownissue.ExpectFailure(t, "late-future-blocks-demote-proposer", violation)
 }
