@@ -114,3 +114,44 @@ If the hash differs, as when a running writer has created the object first, the 
 
 On four cores of an idle EPYC, 18 million transfers in segments of 100 heights took 19.8, 20.0 and 25.2 s: 710,000 to 900,000 a second, or **6 to 8 days for a year**. It uses 1.3 cores, because the upload of a part, the read-back and
 the snapshots still run in turn. A link of 1 Gbit/s would allow 1.6 million a second, since each byte is downloaded twice. Overlapping the segments could approach that, and was not built: each must follow its predecessor before it becomes visible.
+
+## The same with settlement
+
+Two more runs of 30 minutes, with four firms and an archive each, and 1% of the rows waiting in queues. All 27 million rows of each were answered, and the ledger model agreed. Memory is the mean resident size of the four nodes.
+
+| Minutes | Default cache: p99, ms | MB | Log, MiB | `index.cache_bytes` of 12 MiB: p99, ms | MB | Log, MiB |
+|---|---|---|---|---|---|---|
+| 0 to 5 | 1,068 | 330 | 145 | 1,078 | 315 | 139 |
+| 5 to 10 | 1,092 | 356 | 140 | **3,724** | 328 | 148 |
+| 10 to 15 | 1,134 | 384 | 145 | 1,079 | 327 | 142 |
+| 15 to 20 | 1,110 | 390 | 146 | 1,085 | 329 | 145 |
+| 20 to 25 | 1,081 | 387 | 141 | 1,078 | 332 | 146 |
+| 25 to 30 | 1,079 | 401 | 143 | 1,076 | 330 | 145 |
+
+The first run grew by 70 MB, which could have been a leak. The index's filters take a byte a reference until they fill their limit, which by default is at 64 million. The second run lowered that limit, and was flat; so was its live heap, at 185 to 206 MB.
+Its bold figure includes a stall of several seconds, during which the machine's load average was over 120 and an unrelated cluster on it stalled too. The index took 13.7 bytes a transfer.
+
+Reads of the first run's chain, and of one of three minutes, with everything on four cores of that machine at a load average of 60 to 140. The follower was restarted before each read. Three runs each:
+
+| | 2.7 million transfers | 27 million |
+|---|---|---|
+| A pruned receipt by its reference, slowest of 20, ms | 78, 76, 71 | 76, 94, 72 |
+| A statement's first page, s | 1.25, 1.69, 1.27 | 0.94, 1.11, 1.06 |
+| A past balance with its proof, after a replay of 161 and of 119 blocks, s | 2.5, 4.5, 3.8 | 1.9, 2.1, 1.9 |
+| The feed of a firm with 0.95 entries a transfer, thousands a second | 355, 281, 372 | 501, 515, 587 |
+| The same with 0.47 | 174, 248, 233 | 364, 317, 405 |
+| A wiped validator votes after, s | 1.9, 1.8, 2.3 | 2.2, 2.0, 2.1 |
+| It attests for its firm, which has 48% of the references, after, s | 2.1, 2.1, 2.3 | 3.0, 3.6, 3.1 |
+| It has downloaded those of all firms after, s | 2.2, 2.1, 2.3 | 3.4, 4.5, 3.4 |
+
+The download of 27 million references from three peers took 1.7 to 2.6 s of that, over loopback.
+
+## One chain through every repair
+
+A script took four pruned validators of 0.4.0, with S3 archives and 402,000 rows, through these steps under a load of payment files:
+
+1. All restart at the stop of protocol 4, and convert their index. An old file and its lookalikes are submitted over and over until step 2 ends.
+2. Each disk is wiped in turn. All files are then submitted again through each node alone.
+3. One firm's bucket is deleted, and `archive repair` fills it from two others. All files are submitted again through that firm's node.
+
+Each of 164 reruns of the old file, 23 of them during the conversion, had its first positions, and its lookalikes were refused each time. In steps 2 and 3 all 661,000 and 704,000 rows had their first positions, every receipt verified, and the payee's balance was exact.

@@ -72,6 +72,16 @@ A bit of the download's id marks background requests, which get their own queue 
 
 The cause was not isolated: these runs also include serving the snapshot and the recovering node's votes, and the load average rose from 20 to 50. No run had 100,000 transfers a second.
 
+**With the default block interval the effect is small.** Four validators and the client had three cores, at 15,000 transfers a second after 6 million earlier ones, without an archive. A fifth validator, on a core of its own,
+started six times with an empty directory and ran for 17 s, in which it stored about 600 MB. The first two starts caught up by blocks, and the third by a snapshot. One run, at a load average of 41 to 71:
+
+| The wiped node's directory | p99 in the 6.5 s before, ms | During the recovery | Slowest during it |
+|---|---|---|---|
+| On the others' disk | 1,055, 1,068, 1,065 | 1,074, 1,099, 1,092 | 1,414 to 1,500 |
+| In memory | 1,074, 1,074, 1,057 | 1,077, 1,093, 1,087 | 1,333 to 1,550 |
+
+That is 0.3 to 2.9%, so nothing was changed. The guess that the shared disk explains the earlier figures found no support. The slowest row, at 1.1 s before, is still 0.2 to 0.45 s later, for a reason that was not found.
+
 ## Growth with the history
 
 Four validators at 15,000 transfers a second, each with its own archive and 100 retained heights. Seconds until `/readyz`, one run each:

@@ -118,6 +118,23 @@ One validator at 15,000 rows a second with 200 million earlier references, evict
 | Goroutines | 1,056, 1,066, 1,065 | 12.2, 12.4, 12.9 |
 | Hints | 1,034, 1,035, 1,045 | 9.2, 9.2, 9.5 |
 
+## A running validator at 2 billion
+
+Filling a real chain would take 37 hours. So a throwaway build started a one-validator chain with the digest of a generated log, and gave the node that log with tables of 91%, 8.5% and 0.5% of it: 27.2 GB at 2 billion.
+Everything after the genesis was the product's code. All rows were of that one firm, and all files of the index were evicted twice a second. Node and client shared four cores of a Xeon at a load average of 29 to 72.
+Alternating runs, of 60 s at 15,000 a second and of 30 s at 3,500; the ledger model agreed with every answer.
+
+| Rows a second | Earlier references | p99, ms | Above the new chain | The validator's CPU, s | Read from the disk, kB a row |
+|---|---|---|---|---|---|
+| 3,500, the largest firm's part of 15,000 | None | 1,020, 1,019, 1,021 | | 3.9 to 4.0 | 0 |
+| | 2 billion | 1,021, 1,023, 1,022 | 0.0 to 0.3% | 5.8 to 5.9 | 12.9 |
+| 15,000 | None | 1,032, 1,037, 1,035 | | 8.9 to 9.2 | 0 |
+| | 200 million | 1,039, 1,046, 1,039 | 0.4 to 0.8% | 17.0 to 17.7 | 6.5 |
+| | 2 billion | **1,099**, 1,063, 1,052 | **6.5%**, 2.5%, 1.7% | 24.5 to 25.2 | 12.4 |
+
+A read of 3 KiB covers 1.5 pages, or 6.1 kB, so an unused row took one disk read at 200 million and two at 2 billion. The target of 5% holds at the largest firm's rate. It was missed in one of three runs with a whole consortium's rows on one node.
+No large merge ran meanwhile, and used rows were not part of the load.
+
 ## The number of reads
 
 Two cases exceeded three tables for long.
