@@ -332,7 +332,8 @@ func (f formatFixture) checkRunningNode() {
 	}
 	f.checkSettlement(configPath)
 	// A node replaces what it cannot read, so only its log tells that it did read everything.
-	logText := f.readFile(log.Name())
+	const hostAlarm = `level=ERROR msg="ALARM: The data disk is more than 90% full."` // It depends only on the host.
+	logText := strings.ReplaceAll(f.readFile(log.Name()), hostAlarm, "")
 	if f.readOldIndex() != "" {
 		const advice = "--stop-for-upgrade protocol-3=HEIGHT"
 		expectText(t, logText, advice)
