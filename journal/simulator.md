@@ -165,3 +165,26 @@ Seed 2776 at `e5677ae` had another cause: a silent partition lost a late round's
 **Still failing** at `0fae7ba`: 6 of the 2,009 runs on timely links among seeds 1 to 20,000. In five (10444, 12312, 12735, 13107, 15034), faulty relays dropped batches or starved
 nodes, and a block omitted a batch 0.56 to 1.16 s old; their causes were not traced. In 12483, one of two honest validators lagged by three 200 ms heights, and the other complained
 as soon as its block arrived, which with the faulty keys is a quorum. Four more runs lost an honest proposer's round.
+
+## The check of 0.5.0
+
+On `45a4393e`:
+
+| Check | Result |
+|---|---|
+| Seeds 1 to 200,000 | Two fail, both on timely links, and neither with a wrong answer. In 50,523 [a censor escapes](censorship.md) a complaint. In 97,770 [an honest proposer can get one](bugs/late-block-blames-honest-proposer.md). Each is a known issue with a scripted test |
+| 2,000 settlement seeds from 1,000,000,000 | None fails |
+| 134 mutants | All are caught. To save time, each first ran the test that had caught it before, and the run without a mutation was left out |
+
+The mutation check had not run for a long time, and its first run left nine mutants uncaught.
+
+| Mutants | Cause | Now |
+|---|---|---|
+| Two | The patch applied, but no longer compiled | Repaired |
+| The state root omits the reports; the penalties | The tests compared the roots after different blocks, which differ anyway | A snapshot with one changed byte must be refused |
+| Evicted votes are never checked; a full queue drops the newest vote; own conflicting votes have no larger burst | Probably the flood log, which finds the same offenses. That was confirmed only for the last | Two unit tests, and a run in which an accomplice has used up that log's budget |
+| A verified statement gets the set of its height | A claim's signatures are checked again before it names anyone | The statement must be dropped |
+| Voters ignore a trailing bucket | The scripted test is also saved by the time for a lagging proposer | A test of the machine alone |
+
+**Text scenarios.** The files in `internal/testkit/simulator/testdata/protocol` run on the simulator's replicas, not on bare machines as first drafted, because evidence, set changes and stops need the chain.
+Their output omits times and retries, so that tuning does not change it. One of them showed at once that the first block after a restart [got no confirms](restart-time.md) until their retry.
