@@ -288,7 +288,8 @@ for name in v000 v001 v002 v003 v004 v005; do
 done
 # The alarm can precede the log line of its snapshot, but not that of the download.
 awk -v named_alarm="$named_alarm" '
-  FNR == 1 { has_download = 0 }
+  # v005 installed its snapshot in step 5, before its log was moved, and may restart with that gap.
+  FNR == 1 { has_download = FILENAME ~ /v005.node.log$/; excess_alarm_counts[FILENAME] = -has_download }
   /downloading snapshot/ { has_download = 1 }
   /installed a snapshot/ { excess_alarm_counts[FILENAME]-- }
   has_download && /ALARM: This node lacks heights, and is backfilling them/ { excess_alarm_counts[FILENAME]++; next }
