@@ -23,6 +23,24 @@ At `e18b1069`, before the changes below, the capacities were 14,696 rows a secon
 The targets are 90% and 2.5 s. From 5 s after the backlog had drained, no second had a p99 above 1.37 s. At 60% of the capacity, a cold start had a p99 of 1.26 to 1.88 s, and a fivefold step 1.25 to 1.54 s.
 Beside floods, payments kept 81, 85 and 76% of their goodput with status queries, 81, 88 and 76% with reruns, and 75, 82 and 62% with reads.
 
+At `b28b1c34`, after the changes, another machine waited for its host for 22, 15 and 11% of its processor time, against under 1% above. So the tables are no comparison. Its capacities were 10,842 and 72,287.
+
+| Load | Goodput of each run, % of the capacity | Quiet p99, s | Most memory, MB |
+|---|---|---|---|
+| All firms, twice the capacity; 1 row | 101, 112, 107 | **2.53**, 2.32, 2.21 | 239 |
+| Five times | **89**, 112, 107 | **2.56, 2.62, 2.56** | 327 |
+| All firms, twice; 50 rows | **64**, 113, 106 | **3.26, 2.81, 2.53** | 399 |
+| Five times | **64**, 114, 131 | **6.17, 2.57**, 2.50 | 630 |
+| All firms, twice; 1 row; four slow machines | **51, 59, 74** | **4.93, 3.87, 3.32** | 411 |
+
+| At 60% of the capacity; the target is 2 s | p99 of a cold start, s | Of a fivefold step, s |
+|---|---|---|
+| 1 row | 1.29, 1.32, 1.30 | 1.49, 1.42, 1.37 |
+| 50 rows | 1.75, **2.59**, 1.41 | **7.29**, 1.77, 1.42 |
+| 1 row; four slow machines | **8.49, 13.73, 3.06** | |
+
+After the drain no second had a p99 above 1.70 s; three runs drained too late to show that. The search for the capacity of slow links did not end in its 125 s, so their cases were not run, nor those of one heavy firm, nor 0.4.0.
+
 ## A flood took a quarter of the goodput
 
 Four validators have a core each, and are saturated with one row a signature. Every firm keeps 32 calls of each procedure open at its own node, and obeys no delay. Reading the code found two causes.
@@ -32,7 +50,10 @@ Four validators have a core each, and are saturated with one row a signature. Ev
 - **A fast chain was seldom congested.** That state needed a headroom below an eighth of the largest. But the headroom's floor is a fifth of the busiest firm's work, which is more than that from about 110,000 rows
   a second, or 14,000 signatures. In the model, the fraction then cycles through 0.5, 0.19, 0.38, 0.76 and 1. Congestion now also lasts six commits after a repeated late one. A higher threshold, tried first, covered two heights in five.
 
-The two changes were measured only together. **The first version starved honest calls.** A turn's cost is its wall time, and on a saturated core that includes preemption. Multiplied by 80, one rest outlasted the status lane's
+**The changes showed no gain in goodput.** Together they cut the answered status queries from 2,017 to 2,970 a second to 586 to 997, and the reruns from about 550 to 180. But payments kept 76, 74 and 89% beside status queries, 75, 99 and 98% beside
+reruns, and 69, 70 and 65% beside reads, on the noisier machine. One read a second is answered, so the cost is probably work that the budget misses: long turns beyond the bound below, refused calls, or blocks that a feed loads. It was not profiled.
+
+**The first version starved honest calls.** A turn's cost is its wall time, and on a saturated core that includes preemption. Multiplied by 80, one rest outlasted the status lane's
 timeout of 1 s. Congestion now adds at most 250 ms, or four times the cost as before.
 
 **The price** is that feeds and reruns of a small node are up to four times slower while payments are late, and the transfer of history yields for longer.
