@@ -1,7 +1,8 @@
 # The release check of 0.5.0
 
 A model tester that wrote none of the product listed the promises of the requirements and of [guarantees.md](../docs/guarantees.md), recorded real clients under faults,
-and checked the records. On the release's code, commit 45a4393e, no record has a wrong answer, a loss or a double payment.
+and checked the records. No record has a wrong answer, a loss or a double payment. The tables are of commit 45a4393e;
+the whole check was [repeated](#the-repeat-on-the-last-fix) on 6521f8cb, the release's code.
 
 ## The problem
 
@@ -10,7 +11,7 @@ key rotations, faulty validators or an archive outage. The recorded runs with in
 
 ## Method
 
-All runs were on one shared machine, each job on four cores, at a load average of 40 to 140 on 32 cores. They took 14 minutes on eight cores. The times below are therefore no measurements of speed.
+All runs were on one shared machine, each job on four cores, at a load average of 40 to 145 on 32 cores. They took 14 minutes on eight cores. The times below are therefore no measurements of speed.
 The added fault drivers need root and are not in the repository.
 
 **Combined runs** extend the [recorded runs](black-box-checking.md), with all their clients at once:
@@ -61,17 +62,17 @@ The combined runs had 1,530 heights. No check had a violation.
 | A reference executes once | 66,500 resent rows, 7,074 lookalikes, and 154 files in 471 runs, of which 107 were killed |
 | A group settles all or none, and money is conserved | 2,548 groups and 960 final balances |
 | A timeout is `unknown`, and a refused row never executes | 49,091 and 7,204 answers |
-| Instructions end once, by the rules of authority, funds and deadlines | 211,685 outcomes: 1,700 waiting rows, 747 sides of trades and 290 cycles opened, and 133 cancellations ended one. 516 were open across a power loss on all |
+| Instructions end once, by the rules of authority, funds and deadlines | 211,685 outcomes: 1,700 waiting rows, 747 sides of trades and 290 cycles opened, and 133 cancellations ended one. 516 times, a reference was open across a power loss on all |
 | A read reflects every earlier acknowledgement | 17,305 reads and lookups |
 | Statements, feeds and lists of instructions omit nothing, and show only a firm's own legs | 297,098 entries and 11,497 listed instructions |
 | An acknowledged block is on a quorum's disks | 20 audits; the least was 84% of the power |
 | Nothing is acknowledged without a quorum | 7,255 rows that were first sent in an outage |
 | No honest validator is named, or signs a conflict | 29 evidence lists and 26 million pairs of statements |
-| An offense commits once, within 20 heights | The 2 planned ones, within 9 heights. The attackers' 3 double proposals also committed once |
+| An offense commits once, within 20 heights | The 2 planned ones, within 9 heights. Three further offenses of the attackers also committed once |
 | Pruned history stays verifiable | 4 archives, and 1,280 copies of heights that a disk lacked |
 
-Only 8 of the instructions that were open across a power loss went on to settle. So the first two runs were repeated with another seed and deadlines four times as long.
-They had 40,605 acknowledged rows, 123 power losses of a disk, and 1,375 such instructions, of which 50 settled. They had no violation either.
+In only 8 of those 516 cases did the instruction go on to settle. So the first two runs were repeated with another seed and deadlines four times as long.
+They had 40,605 acknowledged rows, 123 power losses of a disk, and 1,375 such cases, of which 50 settled. They had no violation either.
 
 The second checker exercised 47 of its 48 checks, on 260,494 acknowledgements, without a violation. They add the repeat flag, revoked keys, closed statement periods, the pace of blocks and the recovery of every node.
 
@@ -81,6 +82,14 @@ Two of the 24 held for a wrong reason and were adapted. In one the forged receip
 
 **Recovery.** Commits resumed within 2.8 s of a quorum's return, and honest validators voted within 5 s of a restart or a wipe.
 With five nodes on one overloaded core those times reached 6.1, 5.7 and 10.9 s, and the slowest row took 115 s. An attacker that had flooded its peers needed 30 s to vote again.
+
+## The repeat on the last fix
+
+One [fix in the SDK](bugs/history-proofs-queue-up.md) followed, so every job and reproduction ran again with another seed and deadlines about twice as long. The combined runs had 114,769 acknowledged rows,
+187 power losses of a disk, and 893 open references across one, of which 46 settled. The second checker had 249,901 acknowledgements. Commits resumed within 4.7 s, and the slowest row took 31 s.
+
+One job failed at first: no archive of the second checker verified, because the bucket was gone. Two concurrent S3 servers had equal ports in separate network namespaces, and SeaweedFS names its Unix sockets
+after its ports. Reads had failed from the start, and the bucket vanished 3 s after the other job ended. Every other check of that record held. Alone, with the same seed, the job passed; nothing else had a violation.
 
 ## The checker can fail
 
