@@ -51,7 +51,7 @@ With three cuts of four machines in one run of 60 s, the first two changes and t
 | Allocation | Finding |
 |---|---|
 | First | A step from no load had a p99 of 2.37 s, and 99% of that tail was in the first 10 s. System time tripled while the validators' heaps grew, since a fresh page is costly in these machines. Slow proposers then cut half of the load |
-| Second | Three of the first site's ten machines lost 25 to 50% of their time. The failover itself kept rows under 2.8 s. Six seconds later that site, which has the clients, the substitute entry nodes and the witnesses, had no idle time left. Without the largest firm a quorum needs it, and the p99 was 9.4 s |
+| Third | Three of the first site's ten machines lost 25 to 50% of their time. The failover itself kept rows under 2.8 s. Six seconds later that site, which has the clients, the substitute entry nodes and the witnesses, had no idle time left. Without the largest firm a quorum needs it, and the p99 was 9.4 s |
 
 So the miss is the product's too: a failover concentrates its work at the clients' site, and nothing moves that work to the idle sites 40 ms away.
 Choosing entry nodes and witnesses by response time under load, rather than by the lowest round trip, is the next thing to try.
@@ -60,3 +60,23 @@ Choosing entry nodes and witnesses by response time under load, rather than by t
 
 Of the 2.3 s to open a validator's data with 0.8 cores and a cold cache, 1.2 s loaded the snapshot of a million accounts, 0.6 s replayed 160 blocks, and 0.3 s opened the indexes.
 The larger loss was a round of 2.25 s, for which too few validators had passed their fence; [restart-time.md](restart-time.md) has that change.
+
+## The released code
+
+A fourth allocation, in which 36 of the 40 machines lacked AVX-512, and the hosts took nothing from the load machines in one sample. It was kept for all rows because its first runs were quiet, so it is the best case.
+The build had no trace. Each chain began with 10 million references. Validators ran `b456782c` between continents and `6521f8cb` regionally; the two differ only in the SDK.
+
+| Load | p50; p99; slowest, ms | The worst firm's p99 |
+|---|---|---|
+| Global, 15,000 | 814; 1,370; 2,379, then 808; 1,392; 2,121, then 792; 1,363; 2,153 | 1,568, 1,584, 1,489 |
+| 0.4.0, once, on a new chain | 943; 1,791; 3,793 | |
+| Four machines cut off | 861; 1,497; 2,238, then 870; 1,534; 2,266, then 880; 1,528; 2,400 | 1,693, 1,783, 1,784 |
+| Sites 2, 3 and 4 | 860; 1,467; 2,511, then 806; 1,401; 2,968, then 806; 1,367; 2,551 | 1,616, 1,696, 1,714 |
+| 100 ms blocks | 433; 1,008; 1,984, then 30% of the rows timed out, then 422; 738; 1,535 | 1,475, none, 994 |
+| The same after [that bug's fix](bugs/history-proofs-queue-up.md) | 441; 775; 2,183, then 470; 815; 1,763, then 467; 1,631; 2,839 | 1,631, 1,057, 2,059 |
+| Regional, 100,000 | 767; 1,322; 2,418 | 2,133 |
+| Four machines, site 2, four machines | 815; 1,645; 2,291, then 833; 1,658; 2,870, then 829; 1,966; 2,788 | 2,032, 2,084, 2,348 |
+| Regional, 30,000 signatures, on that chain | 875; 2,669; 5,021, then 805; 1,384; 2,352, then 816; 1,371; 1,974 | 3,506, 1,932, 1,579 |
+
+One machine was found lost after the last run with 100 ms blocks, and replaced; whether it caused that run's p99 is unknown. The first run with signatures was the chain's first such load; its cause was not traced. One firm at the second site had the highest p99 in all four runs at 100,000, for an unknown reason.
+The releases did not alternate. The ten-minute run, the power loss and the 1,000 validators were not repeated on this code.
