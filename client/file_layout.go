@@ -15,7 +15,7 @@ type FileLayout struct {
 	LiteralMarkers []string `toml:"literal_markers,omitempty"`
 	// EmptyGroups are the group labels that stand for no group.
 	EmptyGroups []string `toml:"empty_groups,omitempty"`
-	// HasNoFinalLineEnd accepts a last row without a line end, so a truncated last cell is not detected.
+	// HasNoFinalLineEnd accepts a last row without a line end that ends in end_to_end_id or message_hash, whose truncation is then not detected.
 	HasNoFinalLineEnd bool `toml:"no_final_line_end,omitempty"`
 	// HasFixedCellCount requires exactly the header's cells in every row, so an unquoted comma in an amount is a surplus cell.
 	HasFixedCellCount bool `toml:"fixed_cell_count,omitempty"`

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
-	spreadsheetDigitCount = 15
 	// firstSpreadsheetYear has day 0. Four digits below it, as in 27-01-0042, are a serial number.
 	firstSpreadsheetYear = "1899"
 	// maxDateLength is the length of the longest text that the date patterns are meant to match.
@@ -25,10 +23,12 @@ const (
 // The refusals of CheckDamage. Each continues a sentence that starts with the reference.
 var (
 	ErrExponent   = errors.New("has an exponent, so a spreadsheet has probably dropped digits; " + restoreAdvice)
-	ErrRounded    = errors.New("has only zeros after 15 digits, so a spreadsheet has probably rounded it; " + restoreAdvice)
+	ErrRounded    = errors.New("has only zeros after 15 digits, or the precision of a floating-point number, so a spreadsheet has probably rounded it; " + restoreAdvice)
 	ErrErrorValue = errors.New("is the error value of a formula or an export; " + restoreAdvice)
 	ErrDate       = errors.New("is a date as a spreadsheet writes it, probably in place of other text; " + restoreAdvice)
 	ErrMisdecoded = errors.New("was probably opened with the wrong encoding; " + restoreAdvice)
+	// ErrReplacedCharacter is for "?", which programs write for a character that the encoding of a file lacks.
+	ErrReplacedCharacter = errors.New("has a question mark, so it was probably saved in an encoding that lacks a character; " + restoreAdvice)
 )
 
 var (
@@ -77,12 +77,14 @@ func CheckDamage(reference string) error {
 		return ErrErrorValue
 	case HasExponent(reference):
 		return ErrExponent
-	case IsLongNumber(reference) && strings.Trim(reference[spreadsheetDigitCount:], "0") == "":
+	case hasSpreadsheetPrecision(findLongDigits(reference)):
 		return ErrRounded
 	case isFormattedDate(reference) || isLongDate(reference):
 		return ErrDate
 	case IsMisdecoded(reference):
 		return ErrMisdecoded
+	case strings.IndexByte(reference, '?') >= 0:
+		return ErrReplacedCharacter
 	}
 	return nil
 }
@@ -101,13 +103,6 @@ func HasExponent(reference string) bool {
 func IsErrorValue(text string) bool {
 	return text != "" && strings.IndexByte("#ENnu", text[0]) >= 0 && errorValuePattern.MatchString(text)
 }
-
-// IsLongNumber reports whether reference is a number with more digits than a spreadsheet keeps.
-func IsLongNumber(reference string) bool {
-	return len(reference) > spreadsheetDigitCount && reference[0] != '0' && !strings.ContainsFunc(reference, isNotDigit)
-}
-
-func isNotDigit(character rune) bool { return character < '0' || character > '9' }
 
 // isLongDate reports whether text is a date in words, such as "9 Jan 2027" or "January 9, 2027".
 func isLongDate(text string) bool {

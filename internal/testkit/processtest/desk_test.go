@@ -53,10 +53,15 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 
 	// One trade is affirmed without a side of the own, and one is cancelled.
 	trades := writeTemporaryFile(t, "trades.csv", "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n"+
-		"s1,T-1,firm03,303,403,1,EUR\ns1,T-1,firm03,401,301,2,USD\ns2,T-2,firm03,303,403,3,EUR\ns2,T-2,firm03,401,301,4,USD\n")
+		"s1,T-1,firm03,303,403,1,EUR\ns1,T-1,firm03,401,301,2,USD\ns2,T-2,firm03,303,403,3,EUR\ns2,T-2,firm03,401,301,4,USD\n\n")
 	c.runOnline(3, "trade post %s --deadline 1h --firm firm02", trades)
 	expectText(t, c.runOnline(2, "trade affirm T-1 T-9 --counterparty firm02 --firm firm03"), "nothing was sent", "T-9")
-	for _, tradeID := range []string{"t-1", "T-1"} {
+	alleged := c.runOnline(0, "trade alleged --firm firm03")
+	firstID, secondID := findText(t, `"s1".*\n.*, id (\w+)`, alleged), findText(t, `"s2".*\n.*, id (\w+)`, alleged)
+	expectText(t, c.runOnline(2, "trade affirm T-1 --counterparty firm02 --firm firm03"), "nothing was sent", "TRADE_ID=ID")
+	expectText(t, c.runOnline(2, "trade affirm T-1=%s T-2=%s --counterparty firm02 --firm firm03", firstID, firstID), "nothing was sent", "not the reviewed ones")
+	expectText(t, c.runOnline(0, "trade affirm T-2=%s --counterparty firm02 --firm firm03 --dry-run", secondID), "Trades to affirm: 1")
+	for _, tradeID := range []string{"t-1=" + firstID, "T-1=" + firstID, "T-1"} {
 		expectText(t, c.runOnline(0, "trade affirm %s --counterparty firm02 --firm firm03 --follow", tradeID), `Trade "T-1": settled`)
 	}
 	c.runOnline(0, "instruction cancel T-2 --counterparty firm03 --firm firm02")
@@ -67,9 +72,9 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	// A cancelled cycle is a failure in every rerun.
 	const submitCycle = "cycle submit %s --deadline 1h --firm firm03 --reference %s"
 	const cycleHeader = "account,firm,direction,amount,asset\n"
-	expectText(t, c.runOnline(2, submitCycle, writeTemporaryFile(t, "cycle.csv", cycleHeader+"402,,pay,1,USD\n102,firm01,receive,1,USD\n"), "c0"), "line 3: account 102 belongs to firm00, not to firm01")
-	expectText(t, c.runOnline(1, submitCycle, writeTemporaryFile(t, "cycle.csv", cycleHeader+"102,,pay,1,USD\n402,,receive,1,USD\n"), "c1"), "no_mandate")
-	cycle := writeTemporaryFile(t, "cycle.csv", cycleHeader+"402,,pay,2000000,USD\n102,,receive,2000000,USD\n")
+	expectText(t, c.runOnline(2, submitCycle, writeTemporaryFile(t, "cycle.csv", cycleHeader+"402,,pay,1,USD\n102,firm01,receive,1,USD\n\n"), "c0"), "line 3: account 102 belongs to firm00, not to firm01")
+	expectText(t, c.runOnline(1, submitCycle, writeTemporaryFile(t, "cycle.csv", cycleHeader+"102,,pay,1,USD\n402,,receive,1,USD\n\n"), "c1"), "no_mandate")
+	cycle := writeTemporaryFile(t, "cycle.csv", cycleHeader+"402,,pay,2000000,USD\n102,,receive,2000000,USD\n\n")
 	c.runOnline(3, submitCycle, cycle, "c2")
 	expectText(t, c.runOnline(0, "cycle list --firm firm00"), "2000000.00 USD to account 102", "legs of other firms: 1")
 	c.runOnline(0, "instruction cancel c2 --firm firm03")
@@ -77,4 +82,9 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	expectText(t, c.runOnline(1, "instruction cancel b --firm firm00"), "had ended already: settled at")
 	expectText(t, c.runOnline(1, "instruction cancel unsent --firm firm00"), "can still arrive")
 	expectText(t, c.runOnline(1, submitCycle, cycle, "c2"), "withdrawn")
+
+	// --reference keeps an apostrophe that a payment file drops, and cannot be empty.
+	c.runOnline(3, submitCycle, cycle, "'10/01/2027")
+	c.runOnline(0, "instruction cancel %s --firm firm03", "'10/01/2027")
+	expectText(t, c.runOnline(2, "cycle submit %s --deadline 1h --firm firm03 --reference=", cycle), "--reference is empty")
 }

@@ -29,7 +29,7 @@ func TestExportIsPaidByItsDeclaredLayout(t *testing.T) {
 	config, err := os.ReadFile(configPath)
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(configPath, append(config, exportLayout...), 0o600))
-	path := writeTemporaryFile(t, "export.csv", "Beleg;Soll;Haben;Betrag;Währung;UETR;group\n#1;101;102;1.250;USD;x;-\n//#2;101;102;7;USD;y;-\n#3;101;102;3;USD;z;-")
+	path := writeTemporaryFile(t, "export.csv", "Beleg;Soll;Haben;Betrag;Währung;UETR;group\n#1;101;102;1.250;USD;x;-\n//#2;101;102;7;USD;y;-\n#3;101;102;3;USD;z;-\n")
 	submitFile := func(expectedExitCode int, flags string) string {
 		return runCommand(t, expectedExitCode, "transfer submit %s --config %s "+flags, path, configPath)
 	}

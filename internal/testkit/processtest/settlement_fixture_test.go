@@ -22,8 +22,8 @@ var settlementFixtureFiles = map[string]string{
 	"seller.csv": tradeHeader + "sell-1,FX-1,firm01,103,203,90.00,EUR,yes\nsell-1,FX-1,firm01,202,102,100.00,USD,yes\n" +
 		"sell-2,FX-2,firm01,103,203,45.00,EUR,yes\nsell-2,FX-2,firm01,202,102,50.00,USD,yes\n\n",
 	"buyer.csv":       tradeHeader + "buy-1,FX-1,firm00,103,203,90.00,EUR,no\nbuy-1,FX-1,firm00,202,102,100.00,USD,no\n\n",
-	"cycle.csv":       cycleHeader + "202,firm01,pay,7.00,USD\n102,firm00,receive,7.00,USD\n",
-	"short-cycle.csv": cycleHeader + "202,firm01,pay,5000000.00,USD\n102,firm00,receive,5000000.00,USD\n",
+	"cycle.csv":       cycleHeader + "202,firm01,pay,7.00,USD\n102,firm00,receive,7.00,USD\n\n",
+	"short-cycle.csv": cycleHeader + "202,firm01,pay,5000000.00,USD\n102,firm00,receive,5000000.00,USD\n\n",
 }
 
 // settlementFixtureSteps leave a waiting row, an unmatched trade with a reservation and a short cycle open, and settle a trade and a cycle.

@@ -43,6 +43,7 @@ func newCycleCommand() *cobra.Command {
 	r.command.Long = `The file has the columns account, direction, amount and asset, and optionally firm, the expected owner.
 direction is debit (or pay) or credit (or receive), and the positions sum to zero in each asset. Each debit of another
 firm needs its mandate. A cycle reserves nothing, and settles in the first block in which no member is short.
+The file must end with an empty line, unless --expect-rows gives the row count of its source.
 A rerun with the same --reference pays nothing twice, and prints the present state.
 
 ` + postExitStatusHelp

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -83,18 +84,21 @@ func newInstructionCancelCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			cancel := &action.CancelInstruction{Firm: firm.ID, Reference: tablefile.ParseReference(arguments[0])}
-			r.description = fmt.Sprintf("cancel instruction %+q of %s", cancel.Reference, firm.Name)
-			r.reviseReport = func(report *actionReport) { r.explainCancellation(report, firm.Name, cancel.Reference) }
-			if counterparty == "" {
-				return cancel, nil
+			getReference, format := func(spelling string) string { return spelling }, "cancel instruction %+q of %s"
+			if counterparty != "" {
+				other, err := r.findFirm("counterparty", counterparty)
+				if err != nil {
+					return nil, err
+				}
+				getReference, format = func(tradeID string) string { return types.GetTradeReference(other.ID, tradeID) }, "cancel trade %+q of %s with "+other.Name
 			}
-			other, err := r.findFirm("counterparty", counterparty)
+			spelling, err := r.findUsedSpelling(firm.Name, arguments[0], getReference)
 			if err != nil {
-				return nil, err
+				return nil, &exitError{exitFailure, newNotSubmittedError(err)}
 			}
-			r.description = fmt.Sprintf("cancel trade %+q of %s with %s", cancel.Reference, firm.Name, other.Name)
-			cancel.Reference = types.GetTradeReference(other.ID, cancel.Reference)
+			cancel := &action.CancelInstruction{Firm: firm.ID, Reference: getReference(spelling)}
+			r.description = fmt.Sprintf(format, spelling, firm.Name)
+			r.reviseReport = func(report *actionReport) { r.explainCancellation(report, firm.Name, cancel.Reference) }
 			return cancel, nil
 		})
 	command.Long = `Exit status 0 means that the instruction is withdrawn, now or earlier, and will never settle. Otherwise the reason
@@ -102,6 +106,21 @@ says whether it has settled, has ended in another way, or has not arrived. --ref
 	command.Flags().StringVar(&submitter, "submitter", "", "`NAME` of the firm whose reference it is (default: the acting firm)")
 	command.Flags().StringVar(&counterparty, "counterparty", "", "cancel the trade with this id and the firm with this `NAME` or BIC")
 	return command
+}
+
+// findUsedSpelling returns the first spelling of text that firm has used, or else that of a payment file. A file drops
+// spaces and some apostrophes, while --reference and the SDK do not.
+func (r *actionRun) findUsedSpelling(firm, text string, getReference func(spelling string) string) (string, error) {
+	spellings := slices.Compact(listReferenceSpellings(text))
+	for _, spelling := range spellings {
+		if len(spellings) == 1 || types.ValidateReference(getReference(spelling)) != nil {
+			continue
+		}
+		if _, err := r.client.GetTransfer(r.command.Context(), firm, getReference(spelling)); !errors.Is(err, client.ErrNotFound) {
+			return spelling, err
+		}
+	}
+	return tablefile.ParseReference(text), nil
 }
 
 // explainCancellation looks up the reference that a cancellation did not find open, because a desk decides by its end whether to pay again.

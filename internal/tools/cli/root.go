@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/buildinfo"
@@ -110,6 +111,9 @@ func newUsageError(err error) error {
 func wrapRunErrors(command *cobra.Command) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if err := checkEmptyFlags(command); err != nil {
+				return newUsageError(err)
+			}
 			err := run(command, arguments)
 			if _, hasCode := errors.AsType[*exitError](err); err != nil && !hasCode {
 				if errors.Is(err, outputfile.ErrOtherContent) {
@@ -123,6 +127,16 @@ func wrapRunErrors(command *cobra.Command) {
 	for _, child := range command.Commands() {
 		wrapRunErrors(child)
 	}
+}
+
+// checkEmptyFlags refuses an empty value, as from an unset shell variable, where it would have the effect of omitting the flag.
+func checkEmptyFlags(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "string" && flag.DefValue == "" && flag.Value.String() == "" {
+			err = fmt.Errorf("--%s is empty, expected a value; nothing was done", flag.Name)
+		}
+	})
+	return err
 }
 
 // newCommandGroup returns a command that only holds subcommands, and refuses an unknown one.

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
@@ -25,6 +27,7 @@ func newTradeCommand() *cobra.Command {
 		`The file has one row for each leg, with the columns reference, trade_id, counterparty, debit_account,
 credit_account, amount and asset, and optionally deadline, reserve, end_to_end_id and message_hash.
 Adjacent rows with one reference are one trade. Both firms list all legs, with the same trade_id.
+The file must end with an empty line, unless --expect-rows or --expect-total gives a figure of its source.
 A firm can use a trade_id only once with each counterparty, so no rerun settles a trade twice.`)
 	s.isTradeFile = true
 	addFirmFlag(s.command, &s.firm)
@@ -48,13 +51,16 @@ type tradeAffirmation struct {
 func newTradeAffirmCommand() *cobra.Command {
 	a := new(tradeAffirmation)
 	a.command = &cobra.Command{
-		Use: "affirm TRADE_ID... --counterparty NAME", Short: "Accept the counterparty's terms of alleged trades",
-		Long: `Accepts the terms that trade alleged shows; a counterparty cannot change those of a trade id. The firm's
-own differing side ends as superseded. A rerun affirms nothing again, and prints the status of each trade.
+		Use: "affirm TRADE_ID=ID... --counterparty NAME", Short: "Accept the counterparty's terms of alleged trades",
+		Long: `Accepts the terms that trade alleged has shown with that ID, which is a hash of them. If the counterparty has replaced its side
+since, nothing is sent. The firm's own differing side ends as superseded. A rerun affirms nothing again, and prints the
+status of each trade. TRADE_ID alone serves only for that status, and for --dry-run.
 
 ` + postExitStatusHelp,
 		Args: cobra.MinimumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(_ *cobra.Command, tradeIDs []string) error { return a.affirmTrades(tradeIDs) },
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return a.affirmTrades(parseReviewedTrades(arguments))
+		},
 	}
 	a.clientFlags = addClientFlags(a.command, 0)
 	addFirmFlag(a.command, &a.firm)
@@ -65,7 +71,30 @@ own differing side ends as superseded. A rerun affirms nothing again, and prints
 	return a.command
 }
 
-func (a *tradeAffirmation) affirmTrades(tradeIDs []string) error {
+// parseReviewedTrades splits arguments of the form TRADE_ID=ID. An argument without an instruction id has the zero id.
+func parseReviewedTrades(arguments []string) (tradeIDs []string, reviewedIDs []action.GroupID) {
+	tradeIDs, reviewedIDs = slices.Clone(arguments), make([]action.GroupID, len(arguments))
+	for index, argument := range arguments {
+		separatorIndex := strings.LastIndexByte(argument, '=')
+		if id, err := parseGroupID(argument[separatorIndex+1:]); err == nil && separatorIndex >= 0 {
+			tradeIDs[index], reviewedIDs[index] = argument[:separatorIndex], id
+		}
+	}
+	return tradeIDs, reviewedIDs
+}
+
+// checkReviewedID refuses terms that the user has not named. A counterparty with a faulty validator can post a trade id again.
+func (a *tradeAffirmation) checkReviewedID(trade *client.Instruction, reviewedID action.GroupID) error {
+	switch hasID := reviewedID != (action.GroupID{}); {
+	case !hasID && !a.isDryRun:
+		return fmt.Errorf("trade %q lacks the id of the terms to accept; review them with trade alleged, and pass TRADE_ID=ID with the id that it prints", trade.TradeID)
+	case hasID && reviewedID != trade.ID:
+		return fmt.Errorf("the side that %s alleges for trade %q does not have the id %s, so its terms are not the reviewed ones; see trade alleged", trade.Firm, trade.TradeID, reviewedID)
+	}
+	return nil
+}
+
+func (a *tradeAffirmation) affirmTrades(tradeIDs []string, reviewedIDs []action.GroupID) error {
 	c, config, err := a.clientFlags.openFirmClient(a.firm)
 	if err != nil {
 		return err
@@ -85,8 +114,11 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string) error {
 		return err
 	}
 	var requests []client.ActionRequest
-	for _, trade := range trades {
+	for index, trade := range trades {
 		if trade != nil {
+			if err := a.checkReviewedID(trade, reviewedIDs[index]); err != nil {
+				return newUsageError(fmt.Errorf("nothing was sent: %w", err))
+			}
 			printInstruction(a.command.OutOrStdout(), trade)
 			// A new reference is safe, because the trade id is what settles only once.
 			requests = append(requests, client.ActionRequest{Reference: "affirm-" + rand.Text(), Action: trade.NewAffirmation()})

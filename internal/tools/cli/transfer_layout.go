@@ -40,7 +40,7 @@ func addLayoutFlags(command *cobra.Command) *layoutFlags {
 // addTransferFlags adds the flags that only a file of transfers has.
 func (f *layoutFlags) addTransferFlags() {
 	flags := f.command.Flags()
-	flags.BoolVar(&f.additions.HasNoFinalLineEnd, tablefile.NoFinalLineEndFlag, false, "the export's last row has no line end, so a truncated last cell is not detected")
+	flags.BoolVar(&f.additions.HasNoFinalLineEnd, tablefile.NoFinalLineEndFlag, false, "accept a last row that ends in end_to_end_id or message_hash without a line end")
 	flags.StringArrayVar(&f.expectedTotals, tablefile.ExpectTotalFlag, nil, "refuse the file unless it adds up to `[ASSET=]AMOUNT`; once for each asset, or once for all together")
 }
 

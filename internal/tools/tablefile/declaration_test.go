@@ -137,8 +137,12 @@ func TestPlaceholderLabelFormsNoGroup(t *testing.T) {
 }
 
 func TestExportWithoutAFinalLineEndIsPaidOnceDeclared(t *testing.T) {
-	const text = paymentHeader + "1,2,5,USD,INV-10"
+	const text = "debit_account,credit_account,amount,asset,reference,end_to_end_id\n1,2,5,USD,INV-10,E-1"
 	expectRows(t, text, applyAdvice(t, text, "no_final_line_end"), "2:INV-10:500:")
+	_, err := readTransfers(paymentHeader+"1,2,5,USD,INV-10", Options{Declared: client.FileLayout{HasNoFinalLineEnd: true}})
+	if expectRefusal(t, err, 2, "truncated"); strings.Contains(fmt.Sprint(err), NoFinalLineEndFlag) {
+		t.Errorf("the refusal of a reference that may be truncated advises --%s: %v", NoFinalLineEndFlag, err)
+	}
 }
 
 func TestFixedCellCountDecidesASplitAmount(t *testing.T) {

@@ -26,9 +26,7 @@ func (r *transferReader) parseGroup(row *TransferRow) error {
 	if label := table.getCell(groupColumn); !slices.Contains(table.declared.EmptyGroups, label) {
 		row.Group = label
 	}
-	if row.ContinuesGroup = row.Group != "" && row.Group == r.group; row.ContinuesGroup {
-		r.maxEmptyLinesInGroup = max(r.maxEmptyLinesInGroup, table.current.emptyLineCount)
-	} else {
+	if row.ContinuesGroup = row.Group != "" && row.Group == r.group; !row.ContinuesGroup {
 		r.group, r.groupSize = row.Group, 0
 	}
 	switch r.groupSize++; {

@@ -208,14 +208,23 @@ func describeInvalidNumber(text string) error {
 	}
 }
 
+// trimTextMarker removes exactly one text marker. Any further symbol may comment the row out.
+func trimTextMarker(text string) string {
+	if quoted, isFormula := strings.CutPrefix(text, `="`); isFormula && strings.HasSuffix(quoted, `"`) {
+		return strings.TrimSuffix(quoted, `"`)
+	}
+	return strings.TrimPrefix(text, "'")
+}
+
 // parseIdentifier returns an unsigned 64-bit integer cell. Spreadsheets' text markers ('123, ="123") and
 // the ".0" that floating-point export appends are accepted; the latter only where no digit can be lost.
 func (t *tableReader) parseIdentifier(column int) uint64 {
 	text := t.getCell(column)
+	t.recordPrecision(column)
 	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return value
 	}
-	digits, bitSize := strings.Trim(text, `='"`), 64
+	digits, bitSize := trimTextMarker(text), 64
 	if whole, isFloat := strings.CutSuffix(digits, ".0"); isFloat {
 		digits, bitSize = whole, 53
 	}

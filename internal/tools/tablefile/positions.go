@@ -41,6 +41,8 @@ func ReadPositions(input io.Reader, options Options) (rows []PositionRow, _ erro
 		return nil, err
 	}
 	undeclaredColumns, lines := table.listUndeclaredColumns(), map[types.AccountID]int{}
+	end := endChecker{table: table, options: &options, undeclaredColumns: undeclaredColumns, unitName: "cycle"}
+	var lastAsset types.Asset
 	err = table.readRows(func(*tableReader) error {
 		recordUndeclaredCells(undeclaredColumns, &table.current)
 		row := PositionRow{Line: table.current.line, Firm: table.parseFirmCell(firmColumn, options.FindFirm)}
@@ -50,7 +52,8 @@ func ReadPositions(input io.Reader, options Options) (rows []PositionRow, _ erro
 		if row.IsDebit = isDebit; !isDirection && row.Amount != 0 {
 			table.recordCellError(directionColumn, errors.New("is not debit or pay, for an account that pays, nor credit or receive"))
 		}
-		if err := cmp.Or(table.rowError, table.checkCommentMarker()); err != nil {
+		lastAsset = row.Asset
+		if err := cmp.Or(table.rowError, table.checkCommentMarker(), end.addRow(end.last.line > 0)); err != nil {
 			return err
 		}
 		if line, isListed := lines[row.Account]; isListed {
@@ -70,7 +73,7 @@ func ReadPositions(input io.Reader, options Options) (rows []PositionRow, _ erro
 	if len(rows) == 0 {
 		return nil, errors.New("every position is zero, so there is nothing to settle")
 	}
-	return rows, cmp.Or(options.Expected.checkRowCount(len(lines)), checkPositionSums(rows))
+	return rows, cmp.Or(options.Expected.checkRowCount(len(lines)), end.checkLastCell(lastAsset), checkPositionSums(rows), end.checkLastUnit(true))
 }
 
 // SumPositions returns the totals of the debits and of the credits, by asset code. Both maps have every asset.

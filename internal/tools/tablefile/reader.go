@@ -163,6 +163,8 @@ type tableReader struct {
 	current   record
 	// rowError is the first cell error of the current row.
 	rowError error
+	// precisions has one element for each column.
+	precisions []columnPrecision
 }
 
 // readTable finds the header, and calls readRows.
@@ -200,7 +202,7 @@ func (t *tableReader) readRows(handleRow func(*tableReader) error) error {
 	if t.usesDefaultSeparator {
 		t.layout.DecimalSeparator = '.'
 	}
-	return errors.Join(errs...)
+	return cmp.Or(errors.Join(errs...), t.checkRounding())
 }
 
 func newTableReader(input io.Reader, columns []column, options Options) (*tableReader, error) {
@@ -229,6 +231,7 @@ func newTableReader(input io.Reader, columns []column, options Options) (*tableR
 		source:           source,
 		lines:            bufio.NewReader(source),
 		skippedLineCount: header.line - 1,
+		precisions:       make([]columnPrecision, len(columns)),
 		declared:         options.Declared,
 		isDeclarable:     options.isDeclarable,
 		assets:           newAssetTable(options.Assets),
@@ -242,6 +245,9 @@ func newTableReader(input io.Reader, columns []column, options Options) (*tableR
 	table.header = slices.Clone(headerRecord.cells)
 	if headerRecord.err != nil {
 		return nil, &LineError{headerRecord.line, headerRecord.err}
+	}
+	if err := table.checkHeaderPadding(); err != nil {
+		return nil, err
 	}
 	for table.header[table.firstCellIndex] == "" && !containsColumnName(options.Declared.IgnoredColumns, getColumnName(table.header, table.firstCellIndex)) {
 		table.firstCellIndex++

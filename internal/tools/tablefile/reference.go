@@ -16,31 +16,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// referenceReader reads the references of one file.
-type referenceReader struct {
-	// roundedError is the refusal of the first reference that may be rounded. One long number that is not shows that none is.
-	roundedError       error
-	hasExactLongNumber bool
-}
-
 // parseReference returns the current row's reference or trade id, and refuses a damaged one.
-func (r *referenceReader) parseReference(table *tableReader, column int) string {
-	cell := norm.NFC.String(table.getCell(column))
+func (t *tableReader) parseReference(column int) string {
+	cell := norm.NFC.String(t.getCell(column))
 	if err := lookalike.CheckDamage(cell); !errors.Is(err, lookalike.ErrRounded) {
-		table.recordCellError(column, err)
-		r.hasExactLongNumber = r.hasExactLongNumber || lookalike.IsLongNumber(cell)
-	} else if r.roundedError == nil {
-		r.roundedError = &LineError{table.current.line, fmt.Errorf("%s %q, like every long number in its column, %w", table.columns[column].name, cell, err)}
+		t.recordCellError(column, err)
 	}
+	t.recordPrecision(column)
 	return ParseReference(cell)
-}
-
-// checkRounding must follow the last row.
-func (r *referenceReader) checkRounding() error {
-	if r.hasExactLongNumber {
-		return nil
-	}
-	return r.roundedError
 }
 
 // CheckRepeatedReferences refuses a row that the ledger would take for a duplicate of another row of its firm.

@@ -44,6 +44,20 @@ func (t *tableReader) resemblesDataRow(line []byte, separator rune) bool {
 	return filledCount > 1 && emptyCount <= 1 && (isPointValid || isCommaValid || exponentPattern.MatchString(number))
 }
 
+// checkHeaderPadding refuses a file that a spreadsheet has split at another list separator and saved. That pads the first
+// or the last cell of each line, which leaves the column's name recognizable but changes its cells.
+func (t *tableReader) checkHeaderPadding() error {
+	for index, column := range t.columns {
+		if cellIndex := t.cellIndexes[index]; cellIndex >= 0 {
+			if name := t.header[cellIndex]; name != column.declaredName && strings.Trim(name, cellSeparators+"|") != name {
+				return &LineError{t.layout.HeaderLine, fmt.Errorf("column %.80q starts or ends with a list separator, so the file was probably saved "+
+					"with another one than its own, %q, which changes the cells of that column; use the original file", name, t.layout.Separator)}
+			}
+		}
+	}
+	return nil
+}
+
 // checkTitleRows refuses a data row in text, which precedes the header.
 func (t *tableReader) checkTitleRows(text []byte) error {
 	lineNumber := 0

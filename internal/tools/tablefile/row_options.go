@@ -120,7 +120,7 @@ func (r *transferReader) parseOptions(row *TransferRow) (err error) {
 	}
 	firmColumn := creditFirmColumn
 	if r.isTradeFile {
-		firmColumn, fields.TradeID = counterpartyColumn, r.tradeIDs.parseReference(table, tradeIDColumn)
+		firmColumn, fields.TradeID = counterpartyColumn, table.parseReference(tradeIDColumn)
 	}
 	firm := table.parseFirmCell(firmColumn, r.options.FindFirm)
 	if firm != nil {

@@ -124,7 +124,7 @@ func TestUnclearOptionIsRefused(t *testing.T) {
 }
 
 func TestLegsWithOneReferenceAreOneTrade(t *testing.T) {
-	rows, _, err := ReadTrades(strings.NewReader(tradeHeader+"x,T-1,a,1,2,3,USD\nx,T-1,a,4,5,6,EUR\ny,T-1,b,1,7,3,USD\ny,T-1,b,8,5,6,EUR\n"), newSettlementOptions(9))
+	rows, _, err := ReadTrades(strings.NewReader(tradeHeader+"x,T-1,a,1,2,3,USD\nx,T-1,a,4,5,6,EUR\ny,T-1,b,1,7,3,USD\ny,T-1,b,8,5,6,EUR\n\n"), newSettlementOptions(9))
 	if err != nil || len(rows) != 4 || rows[0].ContinuesGroup || !rows[1].ContinuesGroup || rows[2].ContinuesGroup {
 		t.Fatalf("the rows are %v with the error %v, expected two trades of two legs", rows, err)
 	}
@@ -141,7 +141,7 @@ func TestUnclearTradeIsRefused(t *testing.T) {
 		"y,t-1,a,1,2,3,USD\n":     "on line 2 under another reference",
 		"y,1.2E+15,a,1,2,3,USD\n": "trade_id",
 		"y,T-2,,1,2,3,USD\n":      "counterparty is empty",
-		"y,T-2,a,1,2,3,USD\n":     "may have lost a leg",
+		"y,T-2,a,1,2,3,USD\n":     "ends in a trade",
 	} {
 		_, _, err := ReadTrades(strings.NewReader(tradeHeader+trade+rows), newSettlementOptions(9))
 		expectRefusal(t, err, 4, expectedCause)
@@ -151,7 +151,7 @@ func TestUnclearTradeIsRefused(t *testing.T) {
 }
 
 func TestPositionsHaveADirectionAndSumToZero(t *testing.T) {
-	rows, err := ReadPositions(strings.NewReader("Cycle 7\nAccount;Direction;Amount;Asset\n0;Pay;1.000,50;usd\n5;;0;USD\n6;CRDT;1000,5;USD\n"), Options{})
+	rows, err := ReadPositions(strings.NewReader("Cycle 7\nAccount;Direction;Amount;Asset\n0;Pay;1.000,50;usd\n5;;0;USD\n6;CRDT;1000,5;USD\n\n"), Options{})
 	usd := mustAsset("USD", 2)
 	if expected := []PositionRow{{Position: action.Position{Amount: 100050, Asset: usd, IsDebit: true}, Line: 3}, {Position: action.Position{Account: 6, Amount: 100050, Asset: usd}, Line: 5}}; !reflect.DeepEqual(rows, expected) {
 		t.Errorf("the positions are %v with the error %v, expected %v", rows, err, expected)

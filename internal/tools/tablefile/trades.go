@@ -28,8 +28,8 @@ func listTradeColumns() []column {
 // tradeCollector joins the rows of a trade file to trades.
 type tradeCollector struct {
 	rows []TransferRow
-	// legCount is that of the last trade, and maxLegCount that of the largest.
-	legCount, maxLegCount int
+	// legCount is that of the last trade.
+	legCount int
 	// referenceLines and tradeLines have the first line of each folded reference and trade reference.
 	referenceLines, tradeLines map[string]int
 }
@@ -39,19 +39,18 @@ type tradeCollector struct {
 func ReadTrades(input io.Reader, options Options) ([]TransferRow, Layout, error) {
 	reader := &transferReader{options: options, isTradeFile: true}
 	trades := &tradeCollector{referenceLines: map[string]int{}, tradeLines: map[string]int{}}
-	layout, err := reader.scanRows(input, trades.addLeg)
+	layout, err := reader.scanRows(input, func(row TransferRow) error {
+		if err := trades.addLeg(row); err != nil {
+			return err
+		}
+		return reader.end.addRow(trades.legCount > 1)
+	})
 	if err != nil {
 		return nil, layout, err
 	}
 	rows := trades.rows
-	last := &rows[len(rows)-1]
-	err = cmp.Or(options.Expected.checkRows(rows), reader.checkLastCell(last))
-	// A delivery whose payment was cut off would be free once the counterparty affirms it.
-	if isShort := trades.legCount < max(trades.maxLegCount, 2); err == nil && isShort && reader.table.emptyLineCount == 0 && options.Expected.RowCount == 0 && len(options.Expected.amounts) == 0 {
-		err = &LineError{last.Line, fmt.Errorf("the file ends in trade %.80q, which may have lost a leg. If the source of the file has %d data rows, pass --%s %[2]d, or end the file with an empty line",
-			last.Reference, len(rows), ExpectRowsFlag)}
-	}
-	return rows, layout, err
+	return rows, layout, cmp.Or(options.Expected.checkRows(rows), reader.end.checkLastCell(rows[len(rows)-1].Asset),
+		reader.end.checkLastUnit(trades.legCount < types.MaxGroupTransfers))
 }
 
 func (c *tradeCollector) addLeg(row TransferRow) error {
@@ -75,6 +74,6 @@ func (c *tradeCollector) addLeg(row TransferRow) error {
 	if c.legCount++; c.legCount > types.MaxGroupTransfers {
 		return fmt.Errorf("trade %q has more than %d legs", row.Reference, types.MaxGroupTransfers)
 	}
-	c.rows, c.maxLegCount = append(c.rows, row), max(c.maxLegCount, c.legCount)
+	c.rows = append(c.rows, row)
 	return nil
 }

@@ -78,11 +78,10 @@ type TransferRow struct {
 // transferReader reads the rows of one payment file or workload.
 type transferReader struct {
 	// isTradeFile selects listTradeColumns.
-	isTradeFile          bool
-	table                *tableReader
-	options              Options
-	references, tradeIDs referenceReader
-	undeclaredColumns    []undeclaredColumn
+	isTradeFile       bool
+	table             *tableReader
+	options           Options
+	undeclaredColumns []undeclaredColumn
 	// group and groupSize are the label of the previous row, and the number of adjacent rows that have it.
 	group     string
 	groupSize int
@@ -91,10 +90,7 @@ type transferReader struct {
 	// lastFields and lastOptions let equal rows share one encoding.
 	lastFields  types.OptionalFields
 	lastOptions types.RowOptions
-	// maxEmptyLinesInGroup is the largest number of empty rows between two rows of one group.
-	maxEmptyLinesInGroup int
-	// lastRecord is set if the last row lacks a line end.
-	lastRecord record
+	end         endChecker
 }
 
 // ScanTransfers calls handleRow for each valid row. If it returns an error, the file is refused as a whole.
@@ -103,9 +99,9 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 }
 
 func (r *transferReader) scanRows(input io.Reader, handleRow func(TransferRow) error) (Layout, error) {
-	columns := transferColumns
+	columns, unitName := transferColumns, "group"
 	if r.isTradeFile {
-		columns = listTradeColumns()
+		columns, unitName = listTradeColumns(), "trade"
 	}
 	columns, err := declareColumns(columns, r.options.Declared)
 	if err != nil {
@@ -116,6 +112,7 @@ func (r *transferReader) scanRows(input io.Reader, handleRow func(TransferRow) e
 		return Layout{}, err
 	}
 	r.undeclaredColumns = r.table.listUndeclaredColumns()
+	r.end = endChecker{table: r.table, options: &r.options, undeclaredColumns: r.undeclaredColumns, unitName: unitName}
 	err = r.table.readRows(func(*tableReader) error {
 		row, err := r.parseRow()
 		if err != nil {
@@ -123,17 +120,13 @@ func (r *transferReader) scanRows(input io.Reader, handleRow func(TransferRow) e
 		}
 		return handleRow(row)
 	})
-	return r.table.layout, errors.Join(cmp.Or(err, r.references.checkRounding(), r.tradeIDs.checkRounding()), r.table.checkUndeclaredColumns(r.undeclaredColumns))
+	return r.table.layout, errors.Join(err, r.table.checkUndeclaredColumns(r.undeclaredColumns))
 }
 
 func (r *transferReader) parseRow() (TransferRow, error) {
 	table := r.table
 	row := TransferRow{Line: table.current.line}
 	recordUndeclaredCells(r.undeclaredColumns, &table.current)
-	if table.current.lacksLineEnd {
-		r.lastRecord = table.current
-		r.lastRecord.cells = slices.Clone(table.current.cells)
-	}
 	if err := r.parseGroup(&row); err != nil {
 		return row, err
 	}
@@ -149,7 +142,7 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 	if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 		table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 	}
-	row.Reference = r.references.parseReference(table, referenceColumn)
+	row.Reference = table.parseReference(referenceColumn)
 	if text := table.getCell(offsetColumn); text != "" {
 		var err error
 		if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
@@ -183,6 +176,9 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 				return reader.addEmptyGroupAdvice(err, row.Group)
 			}
 		}
+		if err := reader.end.addRow(row.ContinuesGroup); err != nil {
+			return err
+		}
 		if rowCount%chunkRowCount == 0 {
 			chunks = append(chunks, make([]TransferRow, 0, chunkRowCount))
 		}
@@ -198,7 +194,7 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 		return rows, layout, err
 	}
 	last := &rows[len(rows)-1]
-	return rows, layout, errors.Join(reader.checkLastCell(last), cmp.Or(reader.checkGroupSizes(rows), reader.checkLastGroup(last, len(rows))))
+	return rows, layout, errors.Join(reader.end.checkLastCell(last.Asset), cmp.Or(reader.checkGroupSizes(rows), reader.end.checkLastUnit(last.Group != "" && reader.groupSize < types.MaxGroupTransfers)))
 }
 
 // ParseOffset parses the offset_ms cell of a workload or a fault schedule.

@@ -1,128 +1,99 @@
 package tablefile
 
 import (
-	"errors"
 	"fmt"
-	"maps"
-	"math/big"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// allAssets is the key of the total that adds up the amounts of all assets, as the control sum of ISO 20022 does.
-const allAssets = ""
+// This file has the one rule for the end of a payment, trade or cycle file: no accepted prefix of an accepted file
+// changes a row, or splits a unit. A unit is the rows that settle together: a group, a trade or a cycle.
 
-var totalPattern = regexp.MustCompile(`^(?:([A-Za-z0-9]+)=)?(\d+(?:\.\d+)?)$`)
+// informationalColumns cannot change whether, when, how much or to whom a row pays.
+var informationalColumns = []string{transferColumns[endToEndIDColumn].name, transferColumns[messageHashColumn].name}
 
-// ControlTotals are what the source of a payment file says about it.
-type ControlTotals struct {
-	// RowCount is the expected number of data rows, or 0.
-	RowCount int
-	// amounts has the expected sums by asset code, or under allAssets.
-	amounts map[string]*big.Rat
+// endChecker follows the data rows of a table.
+type endChecker struct {
+	table             *tableReader
+	options           *Options
+	undeclaredColumns []undeclaredColumn
+	unitName          string
+	// last has cells only if it lacks a line end.
+	last record
+	// minEmptyLineCount is the fewest empty rows before any data row. Some exports write one after every line,
+	// so only a greater number marks the end of a unit.
+	minEmptyLineCount int
 }
 
-// AddTotal adds an expected sum of the form ASSET=AMOUNT, or AMOUNT for all assets together.
-func (c *ControlTotals) AddTotal(text string) error {
-	parts := totalPattern.FindStringSubmatch(text)
-	if parts == nil {
-		return fmt.Errorf("--%s is %q, expected ASSET=AMOUNT or AMOUNT with a decimal point and no digit grouping, such as USD=1250.00", ExpectTotalFlag, text)
+// addRow takes the current row, which continuesUnit of the previous one or not.
+func (c *endChecker) addRow(continuesUnit bool) error {
+	row := &c.table.current
+	followsEndMarker := row.emptyLineCount > c.minEmptyLineCount
+	if c.last.line == 0 || !followsEndMarker {
+		c.minEmptyLineCount = row.emptyLineCount
 	}
-	code := strings.ToUpper(parts[1])
-	if c.amounts[code] != nil {
-		return fmt.Errorf("--%s %s repeats an earlier total", ExpectTotalFlag, text)
+	if c.last.line, c.last.lacksLineEnd = row.line, row.lacksLineEnd; row.lacksLineEnd {
+		c.last.cells = slices.Clone(row.cells)
 	}
-	if c.amounts == nil {
-		c.amounts = map[string]*big.Rat{}
-	}
-	c.amounts[code], _ = new(big.Rat).SetString(parts[2]) // totalPattern admits only decimals.
-	return nil
-}
-
-const incompleteFileAdvice = "the file is incomplete or another one, so export or copy it again"
-
-func (c *ControlTotals) checkRowCount(rowCount int) error {
-	if c.RowCount != 0 && c.RowCount != rowCount {
-		return fmt.Errorf("the file has %d data rows, but --%s is %d; %s", rowCount, ExpectRowsFlag, c.RowCount, incompleteFileAdvice)
+	if continuesUnit && followsEndMarker && !c.options.Expected.isSet() {
+		return fmt.Errorf("an empty row precedes this row of the same %s, so a copy that is truncated there would look complete; "+
+			"delete the empty row, or pass the row count that the file's source reports as --%s", c.unitName, ExpectRowsFlag)
 	}
 	return nil
-}
-
-// checkRows refuses rows that differ from the control totals. If one asset has a total, every asset needs one.
-func (c *ControlTotals) checkRows(rows []TransferRow) error {
-	if err := c.checkRowCount(len(rows)); err != nil || len(c.amounts) == 0 {
-		return err
-	}
-	totals := map[string]*Total{}
-	if c.amounts[allAssets] == nil || len(c.amounts) > 1 {
-		totals = SumRows(rows, func(index int) string { return rows[index].Asset.GetCode() })
-	}
-	if c.amounts[allAssets] != nil {
-		maps.Copy(totals, SumRows(rows, func(int) string { return allAssets }))
-	}
-	for code := range c.amounts {
-		if totals[code] == nil {
-			totals[code] = new(Total)
-		}
-	}
-	var errs []error
-	for _, code := range slices.Sorted(maps.Keys(totals)) {
-		sum, _ := totals[code].getSum()
-		actual := strings.TrimSpace(totals[code].FormatSum() + " " + code)
-		if expected := c.amounts[code]; expected == nil {
-			errs = append(errs, fmt.Errorf("the file also pays %s; if its source agrees, pass --%s %s=%s", actual, ExpectTotalFlag, code, totals[code].FormatSum()))
-		} else if decimalPlaces, _ := expected.FloatPrec(); expected.Cmp(sum) != 0 {
-			errs = append(errs, fmt.Errorf("the amounts add up to %s, but --%s is %s; %s", actual, ExpectTotalFlag, expected.FloatString(decimalPlaces), incompleteFileAdvice))
-		}
-	}
-	return errors.Join(errs...)
 }
 
 // checkLastCell refuses a file without a final line end if its last cell could be the start of one that pays differently.
-func (r *transferReader) checkLastCell(last *TransferRow) error {
-	table := r.table
-	cellIndex := len(r.lastRecord.cells) - 1
-	if !r.lastRecord.lacksLineEnd || table.declared.HasNoFinalLineEnd || r.isCellComplete(cellIndex, last) {
+func (c *endChecker) checkLastCell(asset types.Asset) error {
+	table, cellIndex := c.table, len(c.last.cells)-1
+	if !c.last.lacksLineEnd || c.isCellComplete(cellIndex, asset) {
 		return nil
 	}
-	return &LineError{last.Line, fmt.Errorf("the file may be truncated: it ends without a line end, after %.80q in column %.80q. "+
-		"Export or copy it again or, if this export never has a final line end, pass %s",
-		r.lastRecord.cells[cellIndex], getColumnName(table.header, cellIndex), formatSwitchDeclaration(NoFinalLineEndFlag))}
+	advice := "Export or copy it again, or compare that cell with the file's source and add a line end if they agree"
+	if column := slices.Index(table.cellIndexes, cellIndex); column >= 0 && slices.Contains(informationalColumns, table.columns[column].name) {
+		if table.declared.HasNoFinalLineEnd {
+			return nil
+		}
+		advice += ". If this export never has a final line end, pass " + formatSwitchDeclaration(NoFinalLineEndFlag)
+	}
+	return &LineError{c.last.line, fmt.Errorf("the file may be truncated: it ends without a line end, after %.80q in column %.80q. %s",
+		c.last.cells[cellIndex], getColumnName(table.header, cellIndex), advice)}
 }
 
-func (r *transferReader) isCellComplete(cellIndex int, last *TransferRow) bool {
-	table := r.table
+func (c *endChecker) isCellComplete(cellIndex int, asset types.Asset) bool {
+	table, cell := c.table, c.last.cells[cellIndex]
 	column := slices.Index(table.cellIndexes, cellIndex)
-	switch {
-	case column < 0:
-		return !slices.ContainsFunc(r.undeclaredColumns, func(c undeclaredColumn) bool { return c.cellIndex == cellIndex && table.header[cellIndex] != "" })
-	case table.columns[column].kind == textKind: // Even a closing quote may be the first of a doubled one.
-		return false
-	case table.source.lastByte == '"', table.columns[column].kind == switchKind && r.lastRecord.cells[cellIndex] != "": // A word's first letter decides it.
-		return true
-	case column == assetColumn:
-		return slices.Contains(r.options.Assets, last.Asset) && !slices.ContainsFunc(r.options.Assets, func(other types.Asset) bool {
-			return other != last.Asset && strings.HasPrefix(other.GetCode(), last.Asset.GetCode())
+	if column < 0 {
+		return !slices.ContainsFunc(c.undeclaredColumns, func(other undeclaredColumn) bool {
+			return other.cellIndex == cellIndex && table.header[cellIndex] != ""
 		})
-	case column == amountColumn:
+	}
+	switch kind := table.columns[column].kind; {
+	case kind == textKind: // Even a closing quote may be the first of a doubled one.
+		return false
+	case table.source.lastByte == '"', kind == switchKind && cell != "": // A word's first letter decides it.
+		return true
+	case kind == assetKind:
+		return slices.Contains(c.options.Assets, asset) && !slices.ContainsFunc(c.options.Assets, func(other types.Asset) bool {
+			return other != asset && strings.HasPrefix(other.GetCode(), asset.GetCode())
+		})
+	case kind == quantityKind:
 		// Unless another row or the layout gives the decimal separator, 1.25 may be the start of 1.250,00.
-		whole, fraction, hasSeparator := strings.Cut(r.lastRecord.cells[cellIndex], string(rune(table.layout.DecimalSeparator)))
-		return len(r.options.Expected.amounts) > 0 ||
-			(hasSeparator && len(fraction) >= int(last.Asset.GetDecimals()) && (table.decimalLine != last.Line || len(strings.TrimPrefix(whole, "+")) > 3))
+		whole, fraction, hasSeparator := strings.Cut(cell, string(rune(table.layout.DecimalSeparator)))
+		return len(c.options.Expected.amounts) > 0 ||
+			(hasSeparator && len(fraction) >= int(asset.GetDecimals()) && (table.decimalLine != c.last.line || len(strings.TrimPrefix(whole, "+")) > 3))
 	default:
 		return false
 	}
 }
 
-// checkLastGroup refuses a file that ends in a group whose further rows may have been cut off.
-func (r *transferReader) checkLastGroup(last *TransferRow, rowCount int) error {
-	isFollowedByEmptyLine := r.groupSize > 1 && r.table.emptyLineCount > r.maxEmptyLinesInGroup
-	if last.Group == "" || r.groupSize == types.MaxGroupTransfers || isFollowedByEmptyLine || r.options.Expected.RowCount != 0 || len(r.options.Expected.amounts) > 0 {
+// checkLastUnit refuses a file that ends in a unit whose further rows may have been cut off. The refusal has no row
+// count, because the file's own would accept any truncated copy.
+func (c *endChecker) checkLastUnit(canContinue bool) error {
+	if !canContinue || c.table.emptyLineCount > c.minEmptyLineCount || c.options.Expected.isSet() {
 		return nil
 	}
-	return &LineError{last.Line, fmt.Errorf("the file ends in group %.80q, and nothing shows that no further row of it was truncated. "+
-		"If the source of the file has %d data rows, pass --%s %[2]d, or end the file with an empty line", last.Group, rowCount, ExpectRowsFlag)}
+	return &LineError{c.last.line, fmt.Errorf("the file ends in a %s, and nothing shows that no further row of it was truncated. "+
+		"Pass the row count that the file's source reports as --%s, or have the source end the file with an empty line", c.unitName, ExpectRowsFlag)}
 }

@@ -83,7 +83,7 @@ func TestControlTotalsMustMatch(t *testing.T) {
 		rowCount             int
 		totals, expectedText string
 	}{
-		{0, "", "--expect-rows 2"}, {2, "", "<nil>"}, {3, "", "has 2 data rows"}, {0, "usd=10.5 KWD=0.125", "<nil>"}, {0, "10.625", "<nil>"},
+		{0, "", "ends in a group"}, {2, "", "<nil>"}, {3, "", "has 2 data rows"}, {0, "usd=10.5 KWD=0.125", "<nil>"}, {0, "10.625", "<nil>"},
 		{2, "10.62", "add up to 10.625"}, {0, "USD=10.50", "also pays 0.125 KWD"}, {0, "USD=10.50 KWD=0.125 EUR=1", "add up to 0 EUR"},
 		{0, "USD=1,050", "no digit grouping"}, {0, "USD=1 USD=10.50", "repeats"},
 	} {
@@ -105,5 +105,5 @@ func TestRowCountDoesNotReplaceTheFinalLineEnd(t *testing.T) {
 	_, err := readTransfers(paymentHeader+"1,2,5.00,USD,INV-10", Options{Expected: ControlTotals{RowCount: 1}})
 	expectRefusal(t, err, 2, "truncated")
 	_, err = readTransfers(groupHeader+"1,2,5,USD,a,g\n1,2,5,USD,b,g", Options{Declared: client.FileLayout{HasNoFinalLineEnd: true}})
-	expectRefusal(t, err, 3, "--expect-rows 2")
+	expectRefusal(t, err, 3, "truncated")
 }
