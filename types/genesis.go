@@ -12,7 +12,7 @@ import (
 )
 
 // GenesisVersion is the version of a new genesis. A chain starts with the protocol of its genesis's version.
-const GenesisVersion = uint8(Protocol4)
+const GenesisVersion = uint8(Protocol5)
 
 // GenesisFirm is a founding firm. Its FirmID is its index in Genesis.Firms.
 type GenesisFirm struct {
@@ -65,7 +65,7 @@ func (g *Genesis) GetContextVersion() ContextVersion {
 	switch ProtocolVersion(g.Version) {
 	case Protocol1:
 		return ContextVersion1
-	case Protocol4:
+	case Protocol4, Protocol5:
 		return ContextVersion4
 	}
 	return ContextVersion2
@@ -79,8 +79,8 @@ func (g *Genesis) FindFirm(name string) (FirmID, bool) {
 
 // Validate checks the structure: ranges, distinct names and keys, and that every name resolves.
 func (g *Genesis) Validate() error {
-	if g.Version < uint8(Protocol1) || g.Version > uint8(Protocol4) {
-		return fmt.Errorf("version is %d, expected 1 to %d", g.Version, Protocol4)
+	if g.Version < uint8(Protocol1) || g.Version > GenesisVersion {
+		return fmt.Errorf("version is %d, expected 1 to %d", g.Version, GenesisVersion)
 	}
 	if g.Version < uint8(Protocol4) && g.Parameters.MaxBlockWork != 0 {
 		return fmt.Errorf("version %d has no parameter %s", g.Version, MaxBlockWorkName)

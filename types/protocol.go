@@ -8,12 +8,13 @@ import (
 // ProtocolVersion identifies a set of consensus rules and their formats.
 type ProtocolVersion uint8
 
-// The protocol versions. This release votes in Protocol4, and verifies the blocks of all.
+// The protocol versions. This release votes in Protocol4 and Protocol5, and verifies the blocks of all.
 const (
 	Protocol1 ProtocolVersion = 1
 	Protocol2 ProtocolVersion = 2
 	Protocol3 ProtocolVersion = 3
 	Protocol4 ProtocolVersion = 4
+	Protocol5 ProtocolVersion = 5
 )
 
 // Protocol2Upgrade is the name of the scheduled stop at which a chain of Protocol1 moves to Protocol2.
@@ -29,16 +30,22 @@ const Protocol4Upgrade = "protocol-4"
 // IsProtocol4Upgrade reports whether upgrade starts with Protocol4Upgrade.
 func IsProtocol4Upgrade(upgrade string) bool { return strings.HasPrefix(upgrade, Protocol4Upgrade) }
 
+// Protocol5Upgrade starts the name of each scheduled stop at which a chain of Protocol4 can move to Protocol5.
+const Protocol5Upgrade = "protocol-5"
+
+// IsProtocol5Upgrade reports whether upgrade starts with Protocol5Upgrade.
+func IsProtocol5Upgrade(upgrade string) bool { return strings.HasPrefix(upgrade, Protocol5Upgrade) }
+
 // IsProtocolUpgrade reports whether upgrade is one that this release implements, so that no operator has to declare it.
 func IsProtocolUpgrade(upgrade string) bool {
-	return upgrade == Protocol2Upgrade || upgrade == Protocol3Upgrade || IsProtocol4Upgrade(upgrade)
+	return upgrade == Protocol2Upgrade || upgrade == Protocol3Upgrade || IsProtocol4Upgrade(upgrade) || IsProtocol5Upgrade(upgrade)
 }
 
 // ContextVersion is the version field of a Context.
 type ContextVersion uint8
 
 // The versions of a Context. A context of Protocol1 has no version field, and Protocol3 has version 2. Version 4 shows
-// Protocol4, and has the fields of version 2.
+// Protocol4 or Protocol5, and has the fields of version 2.
 const (
 	ContextVersion1 ContextVersion = 0
 	ContextVersion2 ContextVersion = 2

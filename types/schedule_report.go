@@ -35,8 +35,8 @@ func (b *Block) WithReport(report *ScheduleReport) *Block {
 	return &copied
 }
 
-// WithUpgradeMarker returns a copy of the block that moves its chain to Protocol3. The marker is an empty report, which is
-// valid only at the stop of Protocol3Upgrade. Earlier releases refuse it there too, so they never execute such a block.
+// WithUpgradeMarker returns a copy of the block that moves its chain to the next protocol, from Protocol3 on. The marker is an empty
+// report, which is valid only at the stop of that upgrade. Earlier releases refuse it there too, so they never execute such a block.
 func (b *Block) WithUpgradeMarker() *Block { return b.WithReport(new(ScheduleReport)) }
 
 // IsUpgradeMarker reports whether the report, which may be nil, is that of Block.WithUpgradeMarker.

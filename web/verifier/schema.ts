@@ -91,7 +91,7 @@ function createVersionDecoder(...versions: bigint[]): Decoder<bigint> {
     return version;
   };
 }
-const version = createVersionDecoder(1n, 2n, 3n, 4n);
+const version = createVersionDecoder(1n, 2n, 3n, 4n, 5n);
 const fileVersion = createVersionDecoder(1n, 2n, 3n, 4n);
 
 const validator = createObjectDecoder({

@@ -41,7 +41,7 @@ func getVersion1Absent(view *schedule.View, block *types.Block) types.Bitmap {
 
 func checkScheduleReport(view *schedule.View, scheme types.Scheme, report *types.ScheduleReport) error {
 	switch {
-	case report == nil || ((view.IsProtocol3Due || view.IsProtocol4Due) && report.IsUpgradeMarker()):
+	case report == nil || (view.IsUpgradeDue() && report.IsUpgradeMarker()):
 		return nil
 	case view.Protocol == types.Protocol1:
 		return fmt.Errorf("height %d follows protocol version 1, which has no schedule report", view.GetHeight())

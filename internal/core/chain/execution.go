@@ -51,6 +51,8 @@ type checkedBlock struct {
 	header   types.Header
 	registry *evidence.Registry
 	offenses []types.Offense
+	// isEvidenceVerified says that registry and offenses are those of evidence.Registry.ApplyVerified.
+	isEvidenceVerified bool
 }
 
 // Result is a valid block with its effects, ready for State.Commit.
@@ -225,6 +227,28 @@ func (e *Execution) checkBlock(block *types.Block) error {
 	return nil
 }
 
+// MarkEvidenceVerified spares Finish the signature checks of the evidence of block, which has passed CheckBlock. The caller has
+// verified every entry under the validator sets of this state.
+func (e *Execution) MarkEvidenceVerified(block *types.Block) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.checked != nil && e.checked.header == block.Header {
+		e.checked.isEvidenceVerified = true
+	}
+}
+
+// verifyEvidence removes the effects of the invalid entries of block from e.checked.
+func (e *Execution) verifyEvidence(block *types.Block) error {
+	if e.checked.isEvidenceVerified || len(block.Evidence) == 0 {
+		return nil
+	}
+	registry, offenses, err := e.parent.registry.ApplyVerified(e.parent.view, block.Evidence, e.state.scheme)
+	if err == nil {
+		e.checked = &checkedBlock{header: block.Header, registry: registry, offenses: offenses, isEvidenceVerified: true}
+	}
+	return err
+}
+
 func (e *Execution) checkHeader(header *types.Header) error {
 	switch view, payload := e.parent.view, &header.Payload; {
 	case header.Context != view.Context:
@@ -266,12 +290,15 @@ func (e *Execution) checkParticipation(participation *types.Aggregate) error {
 	return confirm.VerifyQuorum(e.state.scheme, view.ChainID, view.Validators)
 }
 
-// Finish runs CheckBlock and the closing step, and computes the Merkle roots. It may be called again, with any block that
+// Finish runs CheckBlock, the signature checks of the evidence and the closing step, and computes the Merkle roots. It may be called again, with any block that
 // has the same slices.
 func (e *Execution) Finish(block *types.Block) (*Result, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if err := e.checkBlock(block); err != nil {
+		return nil, err
+	}
+	if err := e.verifyEvidence(block); err != nil {
 		return nil, err
 	}
 	var next *head

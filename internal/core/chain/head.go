@@ -40,6 +40,7 @@ func (h *head) completeView(roots ledger.Roots) {
 	view.Protocol = h.getProtocol()
 	view.IsProtocol3Due = view.Protocol == types.Protocol2 && h.isAtStop(types.Protocol3Upgrade)
 	view.IsProtocol4Due = view.Protocol == types.Protocol3 && h.directory.Stop.Height == view.GetHeight() && types.IsProtocol4Upgrade(h.directory.Stop.Upgrade)
+	view.IsProtocol5Due = view.Protocol == types.Protocol4 && h.directory.Stop.Height == view.GetHeight() && types.IsProtocol5Upgrade(h.directory.Stop.Upgrade)
 	view.IsStopped, view.Demoted = h.isStopped(), view.SelectDemoted()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
@@ -94,6 +95,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 		ChainID: view.ChainID, Protocol: view.Protocol, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
 		NextValidators: view.NextValidators, Reports: view.Reports, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
 		Penalties: view.Penalties, Demoted: view.Demoted, IsProtocol3Due: view.IsProtocol3Due, IsProtocol4Due: view.IsProtocol4Due,
+		IsProtocol5Due: view.IsProtocol5Due,
 	}
 	return &copied
 }
@@ -134,6 +136,9 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 	}
 	if h.view.IsProtocol4Due && block.Report.IsUpgradeMarker() {
 		next.directory = next.directory.WithProtocol(types.Protocol4).WithoutOffenders(registry)
+	}
+	if h.view.IsProtocol5Due && block.Report.IsUpgradeMarker() {
+		next.directory = next.directory.WithProtocol(types.Protocol5)
 	}
 	if next.directory.Protocol >= types.Protocol4 {
 		view.Context.Version, next.recentHashes = types.ContextVersion4, h.recentHashes.addBlock(blockHash, h.view.Parameters.ReferenceWindow)

@@ -31,7 +31,7 @@ func (r *Replay) ApplyBlock(block *types.Block, encodedResults []byte, nextConte
 	if err := execution.checkHeader(&block.Header); err != nil {
 		return nil, err
 	}
-	registry, offenses, err := parent.registry.Apply(parent.view, block.Evidence)
+	registry, offenses, err := parent.registry.ApplyVerified(parent.view, block.Evidence, r.state.scheme)
 	if err != nil {
 		return nil, err
 	}

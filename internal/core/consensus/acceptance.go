@@ -16,6 +16,11 @@ const (
 	undeferredHeightPeriod = 4
 )
 
+// firstUnmarkedRound is the round from which a new block without the marker is acceptable at the stop for types.Protocol5. Rounds end
+// only if a quorum takes part, so some of it passes the stop on release 0.5.0. The chain then stays in types.Protocol4 instead
+// of stalling. See journal/protocol-5.md.
+const firstUnmarkedRound = 8
+
 // isVotableBlock excludes a block that lacks a due upgrade marker. It stays valid, because a quorum may have committed it.
 func (s *candidateSet) isVotableBlock(block *candidate) bool {
 	return block.isValid() && (!s.view.IsProtocol4Due || block.manifest.Report.IsUpgradeMarker())
@@ -30,6 +35,9 @@ func (s *candidateSet) hasUnmarkedLock() bool {
 }
 
 func (s *candidateSet) isAcceptableNewBlock(block *candidate) bool {
+	if s.view.IsProtocol5Due && !block.manifest.Report.IsUpgradeMarker() && s.round.number < firstUnmarkedRound {
+		return false
+	}
 	payload := &block.manifest.Header.Payload
 	return int(payload.Proposer) == s.round.proposer && !s.breaksInclusionRule(block.check) && s.clocks.isAcceptedByClock(func(now types.Time) bool {
 		latestTime := max(now+types.Time(s.view.Parameters.MaxClockDriftMs), s.view.Context.ParentTime+1)

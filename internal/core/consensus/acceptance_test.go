@@ -81,3 +81,19 @@ func TestUnmarkedBlockGetsNoVoteAtTheStopButCommitsOnItsCertificate(t *testing.T
 	h.expect(h.propose(h.newBlock(2, 4).WithUpgradeMarker(), 4), "prevote")
 	h.expect(h.certify(unmarked.Header.GetStatement(types.Precommit, 2)), "commit")
 }
+
+func TestUnmarkedBlockAtTheStopForProtocol5NeedsAPolkaOrALateRound(t *testing.T) {
+	const firstUnmarkedRound = 8
+	h := newHarness(t)
+	h.view.Protocol, h.view.IsProtocol5Due = types.Protocol4, true
+	unmarked := h.newBlock(1, 2)
+	h.expect(h.propose(unmarked, 2), "complaint, timeout")
+	h.endRound(2)
+	h.expect(h.propose(unmarked, 3, 2), "prevote")
+	h.endRound(3)
+	h.expect(h.propose(h.newBlock(2, 4).WithUpgradeMarker(), 4), "prevote")
+	h.endRound(firstUnmarkedRound - 2)
+	h.expect(h.propose(h.newBlock(3, firstUnmarkedRound-1), firstUnmarkedRound-1), "timeout")
+	h.endRound(firstUnmarkedRound - 1)
+	h.expect(h.propose(h.newBlock(4, firstUnmarkedRound), firstUnmarkedRound), "prevote")
+}

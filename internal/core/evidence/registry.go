@@ -1,6 +1,6 @@
 // Package evidence holds the deterministic rules of the evidence life cycle: which evidence a block
 // may commit (Registry), which it must commit (Pool), and how conflicts are found (Detector).
-// It does no I/O and checks no signature.
+// It does no I/O, and only Registry.ApplyVerified checks signatures.
 package evidence
 
 import (

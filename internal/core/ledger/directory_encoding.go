@@ -43,10 +43,10 @@ func (d *Directory) appendFields(buffer []byte, appendGroup func(**PendingGroup,
 // ReadDirectory reads what AppendTo wrote. Only its hash shows that the content is consistent.
 func ReadDirectory(reader *codec.Reader) *Directory {
 	var protocol types.ProtocolVersion
-	if reader.SkipPrefix(byte(types.Protocol3)) {
-		protocol = types.Protocol3
-	} else if reader.SkipPrefix(byte(types.Protocol4)) {
-		protocol = types.Protocol4
+	for candidate := types.Protocol3; candidate <= types.Protocol5 && protocol == 0; candidate++ {
+		if reader.SkipPrefix(byte(candidate)) {
+			protocol = candidate
+		}
 	}
 	directory := &Directory{
 		Protocol: protocol, Parameters: types.ReadParameters(reader), BondAsset: types.ReadAsset(reader),

@@ -39,6 +39,18 @@ func (d *Directory) ListReachedStops(height types.Height) []action.ScheduleStop 
 	return slices.DeleteFunc(append(slices.Clone(d.passedStops), d.Stop), func(stop action.ScheduleStop) bool { return stop.Height == 0 || stop.Height > height })
 }
 
+// isPassedProtocolUpgrade reports whether upgrade leads to protocol, which is at least types.Protocol3, or to an earlier one.
+// The name of a later protocol must stay acceptable, because the release that ran protocol did not know it.
+func isPassedProtocolUpgrade(upgrade string, protocol types.ProtocolVersion) bool {
+	switch {
+	case types.IsProtocol5Upgrade(upgrade):
+		return protocol >= types.Protocol5
+	case types.IsProtocol4Upgrade(upgrade):
+		return protocol >= types.Protocol4
+	}
+	return types.IsProtocolUpgrade(upgrade)
+}
+
 func (e *actionExecution) scheduleStop(stop *action.ScheduleStop) *Refusal {
 	d, height := e.directory, e.view.GetHeight()
 	if stop.Height != 0 && stop.Height <= height {
@@ -50,7 +62,7 @@ func (e *actionExecution) scheduleStop(stop *action.ScheduleStop) *Refusal {
 		case d.Stop.Height > height && d.Stop.Upgrade != stop.Upgrade:
 			return newRefusal(types.StatusNotPermitted, "the stop of upgrade %q would cancel that of %q at height %d; wait for that stop, or cancel it first with %s=0",
 				stop.Upgrade, d.Stop.Upgrade, d.Stop.Height, d.Stop.Upgrade)
-		case stop.Height != 0 && types.IsProtocolUpgrade(stop.Upgrade) && (e.view.Protocol >= types.Protocol4 || !types.IsProtocol4Upgrade(stop.Upgrade)):
+		case stop.Height != 0 && isPassedProtocolUpgrade(stop.Upgrade, e.view.Protocol):
 			return newRefusal(types.StatusAlreadyExists, "the chain runs protocol %d already, so it would not stop for %q; choose another name", e.view.Protocol, stop.Upgrade)
 		case stop.Height != 0 && slices.ContainsFunc(passedStops, func(passed action.ScheduleStop) bool { return passed.Upgrade == stop.Upgrade }):
 			return newRefusal(types.StatusAlreadyExists, "the chain has passed a stop of upgrade %q, so it would not stop again; choose another name", stop.Upgrade)

@@ -39,6 +39,9 @@ type View struct {
 	// IsProtocol4Due is set in types.Protocol3 at a stop for which types.IsProtocol4Upgrade holds. The next block follows
 	// types.Protocol4 if this one has the upgrade marker, with which it has no slice.
 	IsProtocol4Due bool
+	// IsProtocol5Due is set in types.Protocol4 at a stop for which types.IsProtocol5Upgrade holds. The next block follows
+	// types.Protocol5 if this one has the upgrade marker.
+	IsProtocol5Due bool
 
 	wheelOnce sync.Once
 	// wheel lists the validators grouped by firm, and wheelEnds their cumulative powers.
@@ -69,6 +72,9 @@ func (v *View) GetHeight() types.Height { return v.Context.Height }
 func (v *View) IsVotable() bool {
 	return !v.IsStopped && (v.Protocol >= types.Protocol4 || v.IsProtocol4Due)
 }
+
+// IsUpgradeDue reports whether this height's block may have the upgrade marker.
+func (v *View) IsUpgradeDue() bool { return v.IsProtocol3Due || v.IsProtocol4Due || v.IsProtocol5Due }
 
 // IsLeavingProtocol1 reports whether this is the height of a stop that ends types.Protocol1. If its block is committed
 // already, only the next context shows whether the quorum had upgraded.

@@ -1,6 +1,7 @@
 package evidencenet_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -106,7 +107,7 @@ func TestCertifiedBlockWithAnInvalidEntryIsSyncedAndReplayedWithAnAlarm(t *testi
 	cluster := newTestCluster(t, 7, defaults, victim)
 	cluster.nodes[lagging].process.Stop()
 	cluster.uncheckedEvidence = new(cluster.newFalseAccusation(2, 3, victim))
-	cluster.expectCommit(newOffense(victim, 2, types.Equivocation))
+	cluster.runToHeight(cluster.getTip() + 5)
 	cluster.uncheckedEvidence = nil
 	for _, start := range []string{"catch-up", "restart"} {
 		cluster.restartAfterKill(lagging)
@@ -115,9 +116,15 @@ func TestCertifiedBlockWithAnInvalidEntryIsSyncedAndReplayedWithAnAlarm(t *testi
 		if commit, err := node.Store.ReadCommit(cluster.getTip() - 2); err != nil || commit.NextContext != cluster.readCommit(commit.GetHeight()).NextContext {
 			t.Fatalf("after the %s the node is not on the chain: %v; %v", start, err, node.GetStatus().HaltCause)
 		}
+		if len(cluster.commitHeights) > 0 || node.State.GetView().Excluded.Contains(victim) {
+			t.Fatalf("after the %s the identities %v are committed or the victim is convicted, expected neither", start, cluster.commitHeights)
+		}
 		cases := modelchain.Must(node.Evidence.ListCasesNow(0)).Cases
-		if len(cases) != 1 || cases[0].State != evidencenet.Invalid || len(cases[0].Verdict.Culprits) > 0 || cluster.getMetric(lagging, "invalid_entries") != 1 {
-			t.Fatalf("after the %s the node lists %+v, expected an alarm and one invalid case without culprits", start, cases)
+		namesCulprit := func(listed evidencenet.Case) bool {
+			return listed.State != evidencenet.Invalid || len(listed.Verdict.Culprits) > 0
+		}
+		if len(cases) < 2 || slices.ContainsFunc(cases, namesCulprit) || cluster.getMetric(lagging, "invalid_entries") != 1 {
+			t.Fatalf("after the %s the node lists %+v, expected an alarm, and an invalid case without culprits for each repeat of the entry", start, cases)
 		}
 	}
 }

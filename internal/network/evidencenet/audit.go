@@ -8,8 +8,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// Execution checks no signature of evidence, so a block that a quorum certified with an invalid entry has the same
-// effect on every node. A node applies such a block, raises an alarm, and never names the entry's keys.
+// A node applies a block that a quorum certified with an invalid entry, raises an alarm, and never names the entry's keys.
+// From protocol 5 on, execution ignores the entry.
 
 // isInvalidEntry reports whether a signature of committed evidence fails. It is safe for concurrent use.
 func (s *Service) isInvalidEntry(entry *types.Evidence) bool {
@@ -30,7 +30,7 @@ func (s *Service) raiseInvalidEntryAlarms(height types.Height, invalidEntries []
 	for index := range invalidEntries {
 		if id := newCaseID(&invalidEntries[index]); !s.invalidIDs[id] {
 			s.invalidIDs[id] = true
-			s.logger.Error("INVALID EVIDENCE ALARM: a quorum committed evidence whose signatures do not verify; its conviction is false",
+			s.logger.Error("INVALID EVIDENCE ALARM: a quorum committed evidence whose signatures do not verify; before protocol 5 that records a false conviction",
 				"height", height, "id", fmt.Sprintf("%x", id))
 		}
 	}
@@ -61,8 +61,15 @@ func (s *Service) markInvalidCases(cases []Case) {
 			list = append(list, *described.evidence)
 		}
 	}
-	for _, entry := range s.listInvalidEntries(list) {
-		described := &cases[slices.IndexFunc(cases, func(other Case) bool { return newCaseID(other.evidence) == newCaseID(&entry) })]
+	if s.verifySignatures(s.findChainValidators, list...) {
+		return
+	}
+	// From protocol 5 on, an invalid entry commits no identity, so any number of blocks can repeat it.
+	for index := range cases {
+		described := &cases[index]
+		if described.CommittedHeight == 0 || !s.isInvalidEntry(described.evidence) {
+			continue
+		}
 		claimed := described.Verdict
 		described.State, described.Verdict = Invalid, verify.Verdict{
 			Result: verify.Invalid, Class: claimed.Class, Height: claimed.Height, TotalPower: claimed.TotalPower, Reason: types.ErrInvalidSignature.Error(),

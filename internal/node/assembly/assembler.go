@@ -26,6 +26,7 @@ const pullDelay = 40 * time.Millisecond
 type EvidenceSource interface {
 	SelectEvidence(view *schedule.View) []types.Evidence
 	VerifyEvidence(view *schedule.View, list []types.Evidence) error
+	IsEvidenceVerified(list []types.Evidence) bool
 	CheckInclusion(view *schedule.View, list []types.Evidence) error
 	HasOverdueEvidence(view *schedule.View) bool
 }

@@ -27,6 +27,7 @@ import (
 type emptyEvidence struct{}
 
 func (emptyEvidence) SelectEvidence(*schedule.View) []types.Evidence        { return nil }
+func (emptyEvidence) IsEvidenceVerified([]types.Evidence) bool              { return false }
 func (emptyEvidence) VerifyEvidence(*schedule.View, []types.Evidence) error { return nil }
 func (emptyEvidence) HasOverdueEvidence(*schedule.View) bool                { return false }
 func (emptyEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { return nil }

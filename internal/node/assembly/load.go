@@ -129,8 +129,11 @@ func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *type
 		if err = entry.run.execution.CheckBlock(block); err == nil {
 			err = a.config.Evidence.VerifyEvidence(work.view, block.Evidence)
 		}
+		if err == nil && a.config.Evidence.IsEvidenceVerified(block.Evidence) {
+			entry.run.execution.MarkEvidenceVerified(block)
+		}
 	}, func() {
-		// Execution does not depend on these signatures, and the evidence service raises the alarm at the commit.
+		// From protocol 5 on, execution ignores an invalid entry. The evidence service raises the alarm at the commit.
 		if entry.payloadHash == work.certifiedPayload && errors.Is(err, evidence.ErrInvalidSignature) {
 			err = nil
 		}

@@ -36,7 +36,7 @@ func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice
 			blockTime = min(blockTime, deadline-1)
 		}
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())
-		if r.view.IsProtocol4Due {
+		if r.view.IsUpgradeDue() {
 			block = block.WithUpgradeMarker()
 		} else {
 			block = block.WithReport(r.machine.GetScheduleReport())

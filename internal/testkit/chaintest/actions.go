@@ -41,6 +41,11 @@ func (f *Fixture) UpgradeToProtocol4(state *chain.State) []*chain.Result {
 	return f.passStop(state, types.Protocol4Upgrade)
 }
 
+// UpgradeToProtocol5 is UpgradeToProtocol3 for a state of types.Protocol4.
+func (f *Fixture) UpgradeToProtocol5(state *chain.State) []*chain.Result {
+	return f.passStop(state, types.Protocol5Upgrade)
+}
+
 func (f *Fixture) passStop(state *chain.State, upgrade string) []*chain.Result {
 	height := state.GetView().GetHeight()
 	proposal := f.NewProposal("upgrade", nil, &action.ScheduleStop{Height: height + 1, Upgrade: upgrade})

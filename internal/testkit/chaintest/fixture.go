@@ -169,7 +169,7 @@ func NewBlock(view *schedule.View, batches []*types.Batch, evidence ...types.Evi
 		slices = append(slices, NewSlice(view, batches...))
 	}
 	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, evidence, nil)
-	if view.IsProtocol3Due || view.IsProtocol4Due {
+	if view.IsUpgradeDue() {
 		return block.WithUpgradeMarker()
 	}
 	return block

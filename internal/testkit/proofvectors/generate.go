@@ -76,6 +76,7 @@ func Generate() map[string][]byte {
 	protocol2Encodings := g.addProtocol2Cases()
 	g.addProtocol3Cases()
 	protocol4Encodings := g.addProtocol4Cases()
+	g.addProtocol5Cases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	g.files[EncodingsName] = verify.EncodeFile(slices.Concat(newEncodings(g.chain), protocol2Encodings, protocol4Encodings))
 	return g.files

@@ -26,12 +26,16 @@ func (c *cluster) attestInProtocol3(bundle *types.Bundle) *types.Batch {
 	return modelchain.Must(batch.WithAttestations(attestations...))
 }
 
-// storeStoppedChain gives the nodes the blocks that release 0.4.0 would have committed up to the stop of protocol 4. Some lack the last ones.
-func (c *cluster) storeStoppedChain(stopHeight types.Height) {
+// storeVotedChain gives the nodes the blocks below endHeight, of which the first schedules stop. Some lack the last ones.
+func (c *cluster) storeVotedChain(stop *action.ScheduleStop, endHeight types.Height) {
 	state, keys := c.chain.NewState(), keySet(1<<len(c.config.powers)-1).getKeys()
-	enactment := c.newEnactment(action.Changes{&action.ScheduleStop{Height: stopHeight, Upgrade: "protocol-4"}}, nil, 0)
+	enactment := c.newEnactment(action.Changes{stop}, nil, 0)
+	firstSlice := types.NewBundleSlice([]*types.Bundle{enactment})
+	if c.config.protocol == types.Protocol3 {
+		firstSlice = chaintest.NewLegacySlice([]*types.Batch{c.attestInProtocol3(enactment)})
+	}
 	var blocks []servedBlock
-	for body := []*types.Slice{chaintest.NewLegacySlice([]*types.Batch{c.attestInProtocol3(enactment)})}; state.GetView().GetHeight() < stopHeight; body = nil {
+	for body := []*types.Slice{firstSlice}; state.GetView().GetHeight() < endHeight; body = nil {
 		view := state.GetView()
 		block := types.NewBlock(view.Context, view.Context.ParentTime+1, uint16(view.GetProposer(0)), body, nil, nil)
 		result := modelchain.Must(state.ExecuteBlock(block))
@@ -41,7 +45,7 @@ func (c *cluster) storeStoppedChain(stopHeight types.Height) {
 		c.checkView(c.nodes[0], view)
 		c.resetPace()
 	}
-	// The view of the stop records the commit of the last stored block, which is no part of this run's pace.
+	// The view of endHeight records the commit of the last stored block, which is no part of this run's pace.
 	c.checkView(c.nodes[0], state.GetView())
 	c.resetPace()
 	for _, holder := range c.nodes {
@@ -64,11 +68,27 @@ func TestRandomFaultsAcrossTheUpgradeToProtocol4(t *testing.T) {
 		config, stopHeight := drawConfig(scheduler), types.Height(3+seed%6)
 		config.protocol = types.Protocol3
 		c := newCluster(scheduler, config, getScriptTrace())
-		c.storeStoppedChain(stopHeight)
+		c.storeVotedChain(&action.ScheduleStop{Height: stopHeight, Upgrade: types.Protocol4Upgrade}, stopHeight)
 		if result := c.runSteps(seed, (*cluster).runRandomFaults); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		} else if view := c.commits.views[stopHeight+1]; !c.canFork() && view.Protocol != types.Protocol4 {
 			t.Errorf("seed %d: the height after the stop at %d has protocol %d, expected 4", seed, stopHeight, view.Protocol)
+		}
+	}
+}
+
+func TestRandomFaultsAcrossTheUpgradeToProtocol5(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for seed := range *seedCount / 6 {
+		scheduler := simnet.NewScheduler(seed)
+		config, stopHeight := drawConfig(scheduler), types.Height(3+seed%2) // Every run passes these heights.
+		config.protocol = types.Protocol4
+		c := newCluster(scheduler, config, getScriptTrace())
+		c.storeVotedChain(&action.ScheduleStop{Height: stopHeight, Upgrade: types.Protocol5Upgrade}, 3)
+		if result := c.runSteps(seed, (*cluster).runRandomFaults); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		} else if view := c.commits.views[stopHeight+1]; !c.canFork() && view.Protocol != types.Protocol5 {
+			t.Errorf("seed %d: the height after the stop at %d has protocol %d, expected 5", seed, stopHeight, view.Protocol)
 		}
 	}
 }

@@ -133,7 +133,7 @@ func printArchiveVerdict(command *cobra.Command, report archive.Report, problem 
 			report.ArchivedHeight, report.LastHeight, blockTime.UTC().Format(time.RFC3339), time.Since(blockTime).Round(time.Second))
 	}
 	if heights := report.InvalidEvidenceHeights; len(heights) > 0 {
-		text += fmt.Sprintf("\nINVALID EVIDENCE ALARM: the blocks %v hold evidence whose signatures do not verify, so their convictions are false.", heights)
+		text += fmt.Sprintf("\nINVALID EVIDENCE ALARM: the blocks %v hold evidence whose signatures do not verify, which before protocol 5 records false convictions.", heights)
 	}
 	if problem != nil {
 		verdict.Verdict, verdict.Problem, text = "invalid", problem.Error(), "invalid: "+problem.Error()

@@ -12,7 +12,7 @@ func newNodeCheckCommand() *cobra.Command {
 	var flags homeFlags
 	command := &cobra.Command{
 		Use:   "check --home DIR",
-		Short: "Check that this release can take over a node at the stop for protocol 4",
+		Short: "Check that this release can take over a node of an earlier release",
 		Long: `Reads the configuration, the keys and the data of a node, which may be running, and changes no file. Run it as the
 node's user, with the node's --set flags. It needs memory for a second copy of the state, and exits with 0 only if it finds no problem.`,
 		Args: cobra.NoArgs,

@@ -1,5 +1,5 @@
-// Package upgrade takes a node from release 0.4.0 to this one: it checks the node's home beforehand, and changes the
-// release at the stop without an operator.
+// Package upgrade takes a node from an earlier release to this one: it checks the node's home beforehand, and changes
+// from release 0.4.0 at the stop for protocol 4 without an operator.
 package upgrade
 
 import (
@@ -74,20 +74,20 @@ func checkStops(state *chain.State, completedUpgrades []string) (problems []erro
 	if missing := state.ListMissingUpgrades(view.GetHeight(), completedUpgrades); len(missing) > 0 {
 		problems = append(problems, fmt.Errorf("completed_upgrades lacks %q, whose stops the chain has reached; add them, or this release stays stopped", missing))
 	}
-	if view.Protocol >= types.Protocol4 {
-		return problems
-	}
 	if view.Protocol < types.Protocol3 {
 		problems = append(problems, fmt.Errorf("the chain is in protocol %d; first take it to protocol 3 by the runbooks of release 0.4.0", view.Protocol))
-	} else if stop := directory.Stop; stop.Height >= view.GetHeight() && !types.IsProtocol4Upgrade(stop.Upgrade) {
+	} else if stop := directory.Stop; view.Protocol == types.Protocol3 && stop.Height >= view.GetHeight() && !types.IsProtocol4Upgrade(stop.Upgrade) {
 		problems = append(problems, fmt.Errorf("the stop %q at height %d does not lead to protocol 4, because its name does not start with %q; "+
 			"cancel it or pass it with release 0.4.0, and vote again", stop.Upgrade, stop.Height, types.Protocol4Upgrade))
 	}
 	for _, upgrade := range completedUpgrades {
-		// A name serves once, so that of a passed stop is harmless.
-		if types.IsProtocol4Upgrade(upgrade) && !slices.Contains(listPassedUpgrades(state), upgrade) {
-			problems = append(problems, fmt.Errorf("completed_upgrades has %q, with which release 0.4.0 passes that stop in protocol 3; "+
-				"remove it, and restart the node before the stop", upgrade))
+		const format = "completed_upgrades has %q, with which release %s passes that stop in protocol %d; remove it, and restart the node before the stop"
+		switch {
+		case slices.Contains(listPassedUpgrades(state), upgrade): // A name serves once, so that of a passed stop is harmless.
+		case view.Protocol < types.Protocol4 && types.IsProtocol4Upgrade(upgrade):
+			problems = append(problems, fmt.Errorf(format, upgrade, "0.4.0", types.Protocol3))
+		case view.Protocol < types.Protocol5 && types.IsProtocol5Upgrade(upgrade):
+			problems = append(problems, fmt.Errorf(format, upgrade, "0.5.0", types.Protocol4))
 		}
 	}
 	return problems
