@@ -136,6 +136,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Protocol versions
 
+- [Protocol 5](protocol-5.md)
 - [The formats of protocol 4](protocol-4-formats.md)
 - [Changing the binary at the stop for protocol 4](protocol-4-switch.md)
 - [Protocol 3](protocol-3.md). **Superseded** by [protocol-4-formats](protocol-4-formats.md); its blocks still replay

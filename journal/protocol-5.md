@@ -1,0 +1,52 @@
+# Protocol 5
+
+## Problem
+
+Eight bugs of release 0.5.0 lie in what blocks do. A review advised substitutes in the clients instead of a new protocol, but those leave wrong payments open to any other client,
+and nothing outside execution keeps a quorum from convicting an honest validator. Every upgrade costs a vote and a round of restarts, so all changes of the rules share one.
+
+## What needs a new rule or format
+
+| Bug | Rule | State |
+|---|---|---|
+| [Invalid evidence takes an honest bond](bugs/invalid-evidence-takes-honest-bond.md) | Execution verifies each entry | Done |
+| A revoked cycle settles after a new mandate | A mandate covers the cycles since it became valid, and a key the approvals since it got its role | Open |
+| A matched trade admits a mirrored post | A matched trade counts for both firms | Open |
+| Regrouped results hide feed entries | The root covers the division | Open |
+| A raised threshold leaves a row unapproved | The closing step examines such rows again | Open |
+| Trade ids with strokes never match | Sides match by either folded form | Open |
+| A new row overtakes funded rows | It joins the queue | Open |
+| A previewed cancellation reveals trades | `not_found` for a firm that is no party | Open |
+
+These other open bugs were examined for a need of a rule. Protocol 5 can still take one until release 0.6.0.
+
+| Bug | Needs a rule? |
+|---|---|
+| Offsetting misses rows in long queues; its worst case and the funding of full queues exceed the interval | Yes: candidates and budgets of the closing step are replicated |
+| A retired set that backdates a field is never convicted | Only if no pair in the proof is admissible today; otherwise the node chooses another pair |
+| Adjacent commits name nobody | No: `parent` is a member of a proof file |
+| A backdated block uses an expired mandate | No: a rule for prevotes, like that for deadlines |
+| Censorship and false demotions | No: complaints and offers are not executed. A change of the penalties would be one |
+| A copied version 1 batch reads as a repeat | Yes, to refuse version 1. That would break every program that still signs it, so it stays |
+| The mirror of a settled post settles again | Yes, but no rule can tell it from an honest repeat of the same legs. Trade ids do |
+| One key pays twice the daily threshold around midnight | Yes, a sliding window. The documented rule is the UTC day |
+| Account proofs reveal whether neighbours changed; a small post's legs can be guessed | Yes: new salts for each change, and a salted action hash. Both change the verifiers |
+| A counterparty swaps terms before an affirmation | No: an approval already names the id of the terms |
+| A large cancellation cancels nothing | No: one action for each reference, sent in bulk |
+| Flow control, repair budgets, signer marks, health | No: local rules and peer messages |
+
+## The switch
+
+The method is that of [protocol 3](protocol-3-switch.md): a voted stop, a marker in its block, and the version in the directory. The context keeps version 4, so SDKs and verifiers of 0.5.0
+follow an upgraded chain; only a new genesis has version 5. The data path does not change at the stop, so one binary votes on both sides, and the marked block has batches.
+
+Release 0.5.0 advises an entry in `completed_upgrades` at the stop, with which it proposes and prevotes unmarked blocks. At the stop for protocol 4 that stalled the chain.
+
+| Option for unmarked blocks | Assessment |
+|---|---|
+| Never vote for one, as at the stop for protocol 4 | Between a third and two thirds on 0.5.0 stall the chain, and a validator that has locked one signs nothing |
+| Always vote for one | One late or faulty proposer cancels the upgrade |
+| The upgrade stays due at every later height | No second vote, but each marked proposal loses its round while a third runs 0.5.0, and a stop that was passed long ago would start the protocol unasked |
+| **Vote for one with a polka, or from round 8 on** | Chosen. With an upgraded quorum, eight proposers in a row must fail first. Without one, the chain continues in protocol 4, and the firms vote again |
+
+A name that starts with `protocol-5` is refused only in protocol 5. Release 0.5.0 accepts that proposal, so a refusal in protocol 4 would not replay.
