@@ -185,6 +185,9 @@ func (c *Client) addKeys(keys []FirmKey) error {
 // GetGenesis returns the trust anchor.
 func (c *Client) GetGenesis() *types.Genesis { return c.genesis }
 
+// GetCloseCause returns ErrClosed or a ForkError once the client refuses every call, and nil before that.
+func (c *Client) GetCloseCause() error { return context.Cause(c.lifetime) }
+
 // GetVerifiedHeight returns the highest height whose commit certificate the client has verified.
 func (c *Client) GetVerifiedHeight() types.Height { return c.chain.getHeight() }
 

@@ -31,8 +31,6 @@ const (
 	entryPenalty = 30 * time.Second
 	// returnPenalty applies to a node that was down for longer. It answers before it has its links and relay trees again.
 	returnPenalty = 3 * time.Second
-
-	tokenRenewalInterval = credential.RecommendedLifetime / 5
 )
 
 // Services are the API clients of one node.
@@ -85,11 +83,6 @@ type node struct {
 	tokens    map[string]token
 }
 
-type token struct {
-	text      string
-	renewalAt time.Time
-}
-
 // identifiedClient adds a credential to each call that has none, so that the node charges the call to the client's
 // firm and not to the small share of all anonymous callers.
 type identifiedClient struct {
@@ -133,30 +126,6 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 func isConfidential(endpointURL string) bool {
 	parsed, err := url.Parse(endpointURL)
 	return err == nil && (parsed.Scheme == "https" || strings.EqualFold(parsed.Hostname(), "localhost") || net.ParseIP(parsed.Hostname()).IsLoopback())
-}
-
-// addCredentials adds a read credential for each of keys to header.
-func (n *node) addCredentials(header http.Header, chainID types.Hash, keys ...FirmKey) error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	now, texts := time.Now(), make([]string, len(keys))
-	for index, key := range keys {
-		cached := n.tokens[key.Firm]
-		// After the clock is set back, a token may expire later than nodes accept.
-		if remaining := cached.renewalAt.Sub(now); remaining <= 0 || remaining > tokenRenewalInterval {
-			claims := credential.Claims{ChainID: chainID, Firm: key.Firm, Audience: n.audience, ExpiresAt: now.Add(credential.RecommendedLifetime)}
-			text, err := credential.SignToken(key.PrivateKey, claims)
-			if err != nil {
-				return err
-			}
-			// Round drops the monotonic reading: the token expires by the wall clock, also across a suspend.
-			cached = token{text: text, renewalAt: now.Add(tokenRenewalInterval).Round(0)}
-			n.tokens[key.Firm] = cached
-		}
-		texts[index] = cached.text
-	}
-	header.Set("Authorization", credential.FormatHeader(texts...))
-	return nil
 }
 
 func (n *node) isHealthy() bool { return !n.isDownFor(0) }

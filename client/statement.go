@@ -68,8 +68,11 @@ type Statement struct {
 	FirstHeight, LastHeight types.Height
 	// Opening is the account before FirstHeight, and Closing after LastHeight.
 	Opening, Closing Account
-	// IsProvisional says that EndTime is in the future, so that later blocks may add entries to the period.
+	// IsProvisional says that a bound of the range is in the future, so that later blocks may add entries or change Opening.
 	IsProvisional bool
+	// EndTime is the time before which the statement omits no entry, and so the start of the next one. If the range reaches
+	// the present, it is just after the time of the block at LastHeight. It is zero if the range ends at a height.
+	EndTime time.Time
 
 	client    *Client
 	ownFirm   string
@@ -107,7 +110,7 @@ func (l *StatementLine) FormatBalance() string {
 }
 
 // GetStatement returns the statement of an account. A range without an end reaches the current height.
-// One whose EndTime has passed waits for the block that closes it.
+// For a StartTime or an EndTime that has passed, it waits for a block that reaches it.
 // pageSize is the number of outcomes in one request; with 0 it follows the speed of the link.
 func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds StatementRange, pageSize uint32) (*Statement, error) {
 	ownFirm, err := c.findOwnFirm(ctx, id)
@@ -118,7 +121,7 @@ func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds St
 		Id: uint64(id), FirstHeight: uint64(bounds.FirstHeight), LastHeight: uint64(bounds.LastHeight),
 		StartTimeMs: convertBound(bounds.StartTime), EndTimeMs: convertBound(bounds.EndTime), PageSize: pageSize,
 	}
-	isProvisional, err := c.closeStatementRange(ctx, message)
+	endTime, isProvisional, err := c.closeStatementRange(ctx, message)
 	if err != nil {
 		return nil, err
 	}
@@ -133,25 +136,54 @@ func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds St
 		return nil, err
 	}
 	return &Statement{
-		FirstHeight: types.Height(first), LastHeight: types.Height(last), Opening: opening, Closing: closing, IsProvisional: isProvisional,
+		FirstHeight: types.Height(first), LastHeight: types.Height(last), Opening: opening, Closing: closing, IsProvisional: isProvisional, EndTime: endTime,
 		client: c, ownFirm: ownFirm, pageSize: pageSize, firstPage: page,
 	}, nil
 }
 
 // closeStatementRange ends a range that reaches the present at the current height, so that every node selects the same heights.
-func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetStatementRequest) (isProvisional bool, err error) {
+func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetStatementRequest) (endTime time.Time, isProvisional bool, err error) {
 	if message.LastHeight != 0 || (message.EndTimeMs != 0 && message.StartTimeMs > message.EndTimeMs) {
-		return false, nil // The nodes refuse a start after the end.
+		return time.Time{}, false, nil // The nodes refuse a start after the end.
 	}
-	height, isClosed, err := c.waitForPeriodEnd(ctx, types.AccountID(message.Id), message.EndTimeMs)
-	if isProvisional = message.EndTimeMs != 0 && !isClosed; err != nil || isClosed || height == 0 {
-		return isProvisional, err
+	var height types.Height
+	var endTimeMs int64
+	for {
+		var isClosed bool
+		if height, isClosed, err = c.waitForPeriodEnd(ctx, types.AccountID(message.Id), message.EndTimeMs); err != nil || isClosed {
+			return types.Time(message.EndTimeMs).ToTime(), false, err
+		}
+		if endTimeMs, err = c.fetchPeriodEnd(ctx, height); err != nil {
+			return time.Time{}, false, err
+		}
+		if message.StartTimeMs <= endTimeMs || message.StartTimeMs > convertBound(time.Now()) {
+			break
+		}
+		// A block that commits later can still have a time before the start.
+		if _, _, err = c.waitForPeriodEnd(ctx, types.AccountID(message.Id), message.StartTimeMs); err != nil {
+			return time.Time{}, false, err
+		}
 	}
-	message.LastHeight, message.EndTimeMs = uint64(height), 0
-	if message.FirstHeight > message.LastHeight && message.StartTimeMs == 0 {
-		message.FirstHeight, message.StartTimeMs = 0, math.MaxInt64 // Selects the empty range after LastHeight.
+	isProvisional = message.EndTimeMs != 0 || message.StartTimeMs > endTimeMs || message.FirstHeight > uint64(height)+1
+	if height > 0 {
+		message.LastHeight, message.EndTimeMs = uint64(height), 0
+		if message.FirstHeight > message.LastHeight && message.StartTimeMs == 0 {
+			message.FirstHeight, message.StartTimeMs = 0, math.MaxInt64 // Selects the empty range after LastHeight.
+		}
 	}
-	return isProvisional, nil
+	return types.Time(endTimeMs).ToTime(), isProvisional, nil
+}
+
+// fetchPeriodEnd returns the earliest time that a block above height can have.
+func (c *Client) fetchPeriodEnd(ctx context.Context, height types.Height) (timeMs int64, err error) {
+	if height == 0 {
+		return int64(c.genesis.Time), nil
+	}
+	commit, err := c.GetCommitProof(ctx, height)
+	if err != nil {
+		return 0, err
+	}
+	return int64(commit.Header.Payload.Time) + 1, nil
 }
 
 // waitForPeriodEnd returns the current height, and whether no later block can have a time before endTimeMs. A block

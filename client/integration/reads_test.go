@@ -140,8 +140,20 @@ func (c *cluster) checkPeriodEnd(client.Config) {
 			c.t.Fatalf("the statement until %v is provisional, or ended when the last known block had the time %v", end, latestTime)
 		}
 	}
-	_, warning := c.runCommand(0, "account", "statement", "0", "--end", "2999-01-01", "--devnet", c.Directory)
-	c.requireContains(warning, "Provisional")
+	for range 10 {
+		start := time.Now()
+		statement, err := reader.GetStatement(c.t.Context(), 0, client.StatementRange{StartTime: start}, 0)
+		c.requireSuccess(err)
+		last, err := reader.GetCommitProof(c.t.Context(), statement.LastHeight)
+		c.requireSuccess(err)
+		if expected := (last.Header.Payload.Time + 1).ToTime(); statement.IsProvisional || !statement.EndTime.Equal(expected) || expected.Before(start) {
+			c.t.Fatalf("the statement from %v is provisional or ends at %v, expected %v, which is not before its start", start, statement.EndTime, expected)
+		}
+	}
+	for flag, value := range map[string]string{"--end": "2999-01-01", "--start": "2999-01-01", "--first-height": "999999999"} {
+		_, warning := c.runCommand(0, "account", "statement", "0", flag, value, "--devnet", c.Directory)
+		c.requireContains(warning, "Provisional")
+	}
 }
 
 func (c *cluster) checkBalanceBeforeOpening(client.Config) {

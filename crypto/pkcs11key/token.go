@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/miekg/pkcs11"
@@ -28,9 +27,8 @@ const maxInitializationCount, initializationDelay = 10, 50 * time.Millisecond
 
 var (
 	errTokenCount     = errors.New("tokens match the URI's token, serial, manufacturer and model, expected 1")
+	errUnusablePIN    = errors.New("the PIN is empty, or the token has refused it before")
 	ed25519Identifier = asn1.ObjectIdentifier{1, 3, 101, 112}
-	// initializationMutex serializes C_Initialize, which is not safe for concurrent use.
-	initializationMutex sync.Mutex
 )
 
 // tokenKey is a key with its own session, which runs one operation at a time. It implements crypto.Signer.
@@ -44,12 +42,16 @@ type tokenKey struct {
 	// session is 0, the invalid handle, while none is open.
 	session pkcs11.SessionHandle
 	handle  pkcs11.ObjectHandle
+	// generation is that of the library in which session and handle are valid.
+	generation uint64
 	// refusedPIN is not sent again, because a token locks itself after a few failed logins.
 	refusedPIN string
 }
 
 func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err error) {
-	k := &tokenKey{uri: uri, calls: newCallQueue()}
+	library.Lock()
+	defer library.Unlock()
+	k := &tokenKey{uri: uri, calls: newCallQueue(), generation: library.generation}
 	if err = k.openFirstSession(); err == nil && isNew {
 		err = k.generateKeyPair()
 	}
@@ -85,8 +87,6 @@ func (k *tokenKey) checkKeyPair() error {
 // openFirstSession initializes the library again while it lacks the token, its PIN or its flags. SoftHSM reads its tokens only then, and
 // misses those while the login of another process rewrites the token's file. None of these failures counts as a wrong PIN.
 func (k *tokenKey) openFirstSession() error {
-	initializationMutex.Lock()
-	defer initializationMutex.Unlock()
 	path := k.uri["module-path"]
 	if k.module = pkcs11.New(path); k.module == nil {
 		return fmt.Errorf("module-path %q cannot be loaded as a PKCS #11 library", path)
@@ -136,7 +136,7 @@ func (k *tokenKey) openSession() error {
 		return fmt.Errorf("read pin-source: %w", err)
 	}
 	if pin == "" || pin == k.refusedPIN {
-		return errors.New("the PIN is empty, or the token has refused it before")
+		return errUnusablePIN
 	}
 	slot, err := k.findSlot()
 	if err != nil {
@@ -231,11 +231,28 @@ func (k *tokenKey) Public() stdcrypto.PublicKey { return k.publicKey }
 // Sign copies message, because a call that has timed out may still read it.
 func (k *tokenKey) Sign(_ io.Reader, message []byte, _ stdcrypto.SignerOpts) ([]byte, error) {
 	message = bytes.Clone(message)
-	return runCall(k.calls, callTimeout, func() ([]byte, error) { return k.signWithRetry(message) })
+	return runCall(k.calls, callTimeout, func() ([]byte, error) { return k.signWithRestart(message) })
+}
+
+// signWithRestart restarts the library after a failure, because one may keep a token invalid that was absent for a moment.
+func (k *tokenKey) signWithRestart(message []byte) ([]byte, error) {
+	signature, err := k.signWithRetry(message)
+	if err == nil || errors.Is(err, errUnusablePIN) || errors.Is(err, pkcs11.Error(pkcs11.CKR_PIN_INCORRECT)) {
+		return signature, err
+	}
+	if isRestarted, restartErr := restartLibrary(k.module); !isRestarted {
+		return nil, errors.Join(err, restartErr)
+	}
+	return k.signWithRetry(message)
 }
 
 // signWithRetry tries once more in a new session after a failure, because a restart of the token ends its sessions.
 func (k *tokenKey) signWithRetry(message []byte) (signature []byte, err error) {
+	library.RLock()
+	defer library.RUnlock()
+	if k.generation != library.generation {
+		k.session, k.generation = 0, library.generation
+	}
 	if k.session != 0 {
 		if signature, err = k.signInSession(message); err == nil {
 			return signature, nil

@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/miekg/pkcs11"
 
@@ -84,4 +86,31 @@ func TestKeyOpensIfTheLibraryWasInitializedWithoutTheTokensPIN(t *testing.T) {
 	}()
 	_, err := GenerateKey("pkcs11:object=key?module-path=" + modulePath + "&pin-source=" + pinPath)
 	requireNoErrors(err, <-restored, module.Finalize())
+}
+
+func TestKeysSignAfterTheTokenWasAbsent(t *testing.T) {
+	modulePath, directory := os.Getenv("ZUVARO_TEST_PKCS11_MODULE"), t.TempDir()
+	if modulePath == "" {
+		t.Skip("needs the library of .ci/hsm.sh")
+	}
+	configPath, tokenDirectory := filepath.Join(directory, "softhsm2.conf"), filepath.Join(directory, "tokens")
+	t.Setenv("SOFTHSM2_CONF", configPath)
+	chaintest.Must(0, errors.Join(os.Mkdir(tokenDirectory, 0o700), os.WriteFile(configPath, []byte("directories.tokendir = "+tokenDirectory+"\n"), 0o600)))
+	chaintest.Must(exec.CommandContext(t.Context(), "softhsm2-util", "--init-token", "--free", "--label", "test", "--pin", "123456", "--so-pin", "654321").Output())
+	defer pkcs11.New(modulePath).Finalize() //nolint:errcheck // A failure shows in the next test.
+	first := chaintest.Must(GenerateKey("pkcs11:object=first?pin-value=123456&module-path=" + modulePath))
+	second := chaintest.Must(GenerateKey("pkcs11:object=second?pin-value=123456&module-path=" + modulePath))
+
+	chaintest.Must(0, os.Rename(tokenDirectory, tokenDirectory+".absent"))
+	if _, err := first.TrySign([]byte("message")); err == nil {
+		t.Fatal("the key signed without its token")
+	}
+	chaintest.Must(0, os.Rename(tokenDirectory+".absent", tokenDirectory))
+	time.Sleep(minRestartInterval)
+	for range 2 {
+		_, firstErr := first.TrySign([]byte("message"))
+		if _, secondErr := second.TrySign([]byte("message")); firstErr != nil || secondErr != nil {
+			t.Fatalf("after the token's return the errors are %v and %v, expected none", firstErr, secondErr)
+		}
+	}
 }

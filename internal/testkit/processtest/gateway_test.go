@@ -134,7 +134,7 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 	payee := startGateway(t, cluster.Directory, "firm01")
 	for range 2 {
 		payee.expectAnswer(messagesPath, editSample("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>R-1</RtrId>", "</PmtId>", "",
-			"UETR", "OrgnlUETR", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", "1250.00", "250", "AAAAGB2L", "BBBBUS33", "BBBBUS33", "AAAAGB2L"), "<TxSts>ACCC<")
+			"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", "1250.00", "250", "AAAAGB2L", "BBBBUS33", "BBBBUS33", "AAAAGB2L"), "<TxSts>ACCC<")
 	}
 	statement := payee.expectAnswer("/v1/statement?account=201", "", `OPBD</Cd></CdOrPrtry></Tp><Amt Ccy="USD">1000000.00<`, `CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="USD">1001025.00<`)
 	payee.expectAnswer("/v1/statement?account=201&format=json", "", `"closing_balance":"1001025.00"`, `"reference":"INV/1"`)

@@ -62,7 +62,7 @@ has just passed, the command waits for the block that closes the period.`,
 			return err
 		}
 		if statement.IsProvisional {
-			command.PrintErrf("Provisional: --end is in the future, so blocks above height %d may add entries to this period.\n", statement.LastHeight)
+			command.PrintErrf("Provisional: a bound of the period is in the future, so blocks above height %d may change this statement.\n", statement.LastHeight)
 		}
 		if isJSON {
 			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement, bounds)

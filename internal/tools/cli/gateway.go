@@ -20,12 +20,10 @@ import (
 )
 
 const (
-	agentsFlag = "agents"
-	// gatewayTransferTimeout bounds the upload of a request, and the download of its answer.
-	gatewayTransferTimeout = time.Minute
-	gatewayHeaderTimeout   = 10 * time.Second
-	gatewayIdleTimeout     = 2 * time.Minute
-	maxGatewayHeaderBytes  = 16 << 10
+	agentsFlag            = "agents"
+	gatewayHeaderTimeout  = 10 * time.Second
+	gatewayIdleTimeout    = 2 * time.Minute
+	maxGatewayHeaderBytes = 16 << 10
 	// maxGatewayStreams replaces Go's 250 for each HTTP/2 connection. Every request waits for its block, and a caller
 	// at the limit opens a connection for each further request, or fails it.
 	maxGatewayStreams = 1 << 15
@@ -77,8 +75,8 @@ func (r *gatewayRun) buildServer() (*http.Server, error) {
 	}
 	server := &http.Server{
 		Addr: address.String(), MaxHeaderBytes: maxGatewayHeaderBytes, ReadHeaderTimeout: gatewayHeaderTimeout, IdleTimeout: gatewayIdleTimeout,
-		ReadTimeout: gatewayTransferTimeout + r.clientFlags.timeout, WriteTimeout: 2*gatewayTransferTimeout + r.clientFlags.timeout,
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxGatewayStreams},
+		ReadTimeout: gateway.TransferTimeout + r.clientFlags.timeout, WriteTimeout: 2*gateway.TransferTimeout + r.clientFlags.timeout,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxGatewayStreams}, ConnContext: gateway.NewConnectionContext,
 	}
 	if r.certificatePath == "" {
 		if !address.IP.IsLoopback() {
@@ -115,7 +113,7 @@ func (r *gatewayRun) openConfig() (config gateway.Config, err error) {
 	if err != nil {
 		return config, err
 	}
-	config.Firm, clientConfig.Keys = key.Firm, []client.FirmKey{key}
+	config.Genesis, config.Firm, config.Key, clientConfig.Keys = clientConfig.Genesis, key.Firm, key.PrivateKey, []client.FirmKey{key}
 	config.Client, err = client.New(clientConfig, client.Options{Timeout: config.Timeout})
 	return config, err
 }

@@ -19,14 +19,16 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	jsonType = "application/json"
 	xmlType  = "application/xml; charset=utf-8"
-	// maxParsedBytes bounds the messages that are being received and parsed at once.
-	maxParsedBytes = 4 * iso20022.MaxMessageBytes
+	// TransferTimeout bounds the upload of a request, and the download of its answer.
+	TransferTimeout = time.Minute
 )
 
 //go:embed openapi.json
@@ -35,8 +37,12 @@ var openAPIDescription []byte
 // Config describes a gateway.
 type Config struct {
 	Client *client.Client
+	// Genesis is that of Client.
+	Genesis *types.Genesis
 	// Firm signs every payment. Client must hold its key.
-	Firm   string
+	Firm string
+	// Key is that key, which the health check tests if it is external.
+	Key    *crypto.Ed25519PrivateKey
 	Agents iso20022.Agents
 	Tokens Tokens
 	// Timeout bounds the wait for the ledger in one request.
@@ -53,6 +59,9 @@ type gateway struct {
 	answers      *answerQueue
 	requestCount atomic.Uint64
 	parseBudget  *semaphore.Weighted
+	reportSlots  *semaphore.Weighted
+	chainTag     chainTag
+	keyProbe     keyProbe
 	directory    directoryCache
 	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
@@ -80,7 +89,7 @@ type route struct {
 	pattern string
 	// parameters are the names that the query may have.
 	parameters []string
-	handle     func(*gateway, *http.Request) (response, error)
+	handle     func(*gateway, *exchange) (response, error)
 }
 
 var routes = []route{
@@ -95,11 +104,20 @@ var routes = []route{
 
 // NewHandler returns the HTTP interface that openapi.json describes.
 func NewHandler(config Config) http.Handler {
-	g, mux := &gateway{Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer), parseBudget: semaphore.NewWeighted(maxParsedBytes)}, http.NewServeMux()
+	g, mux := &gateway{
+		Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer),
+		parseBudget: semaphore.NewWeighted(maxParsedBytes), reportSlots: semaphore.NewWeighted(maxLargeReports),
+		chainTag: newChainTag(config.Genesis),
+	}, http.NewServeMux()
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			startTime := time.Now()
-			answer, err := g.serveRoute(r, request)
+			startTime, current := time.Now(), &exchange{Request: request, writer: writer}
+			defer func() {
+				if current.holdsReportSlot {
+					g.reportSlots.Release(1)
+				}
+			}()
+			answer, err := g.serveRoute(r, current)
 			if err != nil {
 				answer = newErrorResponse(err)
 			}
@@ -107,14 +125,14 @@ func NewHandler(config Config) http.Handler {
 			answer.writeTo(writer)
 		})
 	}
-	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /healthz", g.handleHealthCheck)
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
 		response{contentType: jsonType, body: openAPIDescription}.writeTo(writer)
 	})
-	return mux
+	return g.limitAnonymousRequests(mux)
 }
 
-func (g *gateway) serveRoute(r route, request *http.Request) (response, error) {
+func (g *gateway) serveRoute(r route, request *exchange) (response, error) {
 	if !g.Tokens.isAccepted(request.Header.Get("Authorization")) {
 		return response{}, &requestError{http.StatusUnauthorized, errors.New(`expected the header "Authorization: Bearer TOKEN" with a token of the gateway`)}
 	}
@@ -129,11 +147,15 @@ func (g *gateway) serveRoute(r route, request *http.Request) (response, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), g.Timeout)
 	defer cancel()
-	return r.handle(g, request.WithContext(ctx))
+	request.Request = request.WithContext(ctx)
+	return r.handle(g, request)
 }
 
 func newJSONResponse(statusCode int, value any) response {
-	body, _ := json.Marshal(value) // The values have only strings, booleans and times before the year 10000.
+	body, err := json.Marshal(value)
+	if err != nil {
+		return newErrorResponse(&requestError{http.StatusInternalServerError, fmt.Errorf("encode the answer: %w", err)})
+	}
 	return response{statusCode: statusCode, contentType: jsonType, body: append(body, '\n')}
 }
 

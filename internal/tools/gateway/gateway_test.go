@@ -28,8 +28,12 @@ func sendRequest(t *testing.T, requestLine, authorization, body string) *httptes
 	method, target, _ := strings.Cut(requestLine, " ")
 	request, recorder := httptest.NewRequestWithContext(t.Context(), method, target, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", authorization)
-	NewHandler(Config{Tokens: chaintest.Must(readTokenText(t, "\n"+sampleToken+"\r\n", 0o440)), Timeout: time.Hour}).ServeHTTP(recorder, request)
+	NewHandler(newOfflineConfig(t)).ServeHTTP(recorder, request)
 	return recorder
+}
+
+func newOfflineConfig(t *testing.T) Config {
+	return Config{Genesis: newGenesis(), Tokens: chaintest.Must(readTokenText(t, "\n"+sampleToken+"\r\n", 0o440)), Timeout: time.Hour}
 }
 
 func TestEveryRouteNeedsAToken(t *testing.T) {

@@ -1,42 +1,38 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func readBody(request *http.Request, maxBytes int64) (data []byte, err error) {
-	if request.ContentLength <= maxBytes {
-		if data, err = io.ReadAll(io.LimitReader(request.Body, maxBytes+1)); err != nil {
-			return nil, newBadRequestError("read the body: %w", err)
-		}
+func newTooLargeError(maxBytes int64) error {
+	return &requestError{http.StatusRequestEntityTooLarge, fmt.Errorf("the body exceeds the limit of %d bytes", maxBytes)}
+}
+
+func readBody(body io.Reader, maxBytes int64) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(body, maxBytes+1))
+	if err != nil {
+		return nil, newBadRequestError("read the body: %w", err)
 	}
-	if max(request.ContentLength, int64(len(data))) > maxBytes {
-		return nil, &requestError{http.StatusRequestEntityTooLarge, fmt.Errorf("the body exceeds the limit of %d bytes", maxBytes)}
+	if int64(len(data)) > maxBytes {
+		return nil, newTooLargeError(maxBytes)
 	}
 	return data, nil
 }
 
-func (g *gateway) readMessage(request *http.Request) (*iso20022.Message, error) {
-	byteCount := request.ContentLength
-	if byteCount < 0 {
-		byteCount = iso20022.MaxMessageBytes
-	}
-	if byteCount <= iso20022.MaxMessageBytes {
-		if err := g.parseBudget.Acquire(request.Context(), byteCount); err != nil {
-			return nil, fmt.Errorf("the gateway is busy with other messages: %w", err)
-		}
-		defer g.parseBudget.Release(byteCount)
-	}
-	data, err := readBody(request, iso20022.MaxMessageBytes)
+func (g *gateway) readMessage(request *exchange) (*iso20022.Message, error) {
+	data, release, err := g.receiveMessage(request)
 	if err != nil {
 		return nil, err
 	}
+	defer release()
 	message, err := iso20022.ReadMessage(data, time.Now())
 	if err != nil {
 		return nil, newBadRequestError("%w", err)
@@ -45,7 +41,7 @@ func (g *gateway) readMessage(request *http.Request) (*iso20022.Message, error) 
 }
 
 // handleMessage answers a refused message with an HTTP error instead of a pacs.002, because RJCT would be a claim about its UETR.
-func (g *gateway) handleMessage(request *http.Request) (response, error) {
+func (g *gateway) handleMessage(request *exchange) (response, error) {
 	message, err := g.readMessage(request)
 	if err != nil {
 		return response{}, err
@@ -53,9 +49,9 @@ func (g *gateway) handleMessage(request *http.Request) (response, error) {
 	ctx, answer := request.Context(), response{contentType: xmlType}
 	switch message.Purpose {
 	case iso20022.StatusPurpose:
-		answer.body = message.EncodeStatusReport(g.findResults(ctx, listReferences(message)), time.Now())
+		answer.body = message.EncodeStatusReport(g.findRequestedPayments(ctx, message), time.Now())
 	case iso20022.CancellationPurpose:
-		answer.body = message.EncodeResolution(g.cancelPayments(ctx, listReferences(message)), time.Now())
+		answer.body = message.EncodeResolution(g.cancelPayments(ctx, g.findRequestedPayments(ctx, message)), time.Now())
 	case iso20022.PaymentPurpose:
 		transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
 			return message.ListTransfers(directory, g.getDefaultDeadline())
@@ -73,10 +69,13 @@ func (g *gateway) handleMessage(request *http.Request) (response, error) {
 	return answer, nil
 }
 
-func listReferences(message *iso20022.Message) []string {
+// findRequestedPayments returns the result of the payment that each transaction of a request describes.
+func (g *gateway) findRequestedPayments(ctx context.Context, message *iso20022.Message) []client.Result {
 	references := make([]string, len(message.Transactions))
 	for index := range references {
 		references[index] = message.Transactions[index].Reference
 	}
-	return references
+	payments := g.Client.GetTransfers(ctx, g.Firm, references)
+	message.CompareRequests(payments)
+	return payments
 }

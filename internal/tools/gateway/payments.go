@@ -143,7 +143,7 @@ func newPaymentResponse(reference string, result client.Result) response {
 		report.DebitAccount, report.CreditAccount = fmt.Sprint(transfer.Debit), fmt.Sprint(transfer.Credit)
 		report.Amount, report.Asset = transfer.Asset.FormatAmount(transfer.Amount), transfer.Asset.GetCode()
 		if result.IsOpen() {
-			report.Deadline, statusCode = transfer.Options.GetFields().Deadline.ToTime().UTC(), http.StatusAccepted
+			report.Deadline, statusCode = iso20022.ConvertDeadline(transfer.Options.GetFields().Deadline), http.StatusAccepted
 		}
 		if result.Err != nil {
 			report.Detail = result.Err.Error()
@@ -152,8 +152,8 @@ func newPaymentResponse(reference string, result client.Result) response {
 	return newJSONResponse(statusCode, report)
 }
 
-func (g *gateway) handlePayment(request *http.Request) (response, error) {
-	data, err := readBody(request, maxPaymentBytes)
+func (g *gateway) handlePayment(request *exchange) (response, error) {
+	data, err := readBody(request.Body, maxPaymentBytes)
 	if err != nil {
 		return response{}, err
 	}
@@ -173,7 +173,7 @@ func (g *gateway) handlePayment(request *http.Request) (response, error) {
 	return newPaymentResponse(fields["reference"], result), nil
 }
 
-func readReference(request *http.Request) (string, error) {
+func readReference(request *exchange) (string, error) {
 	reference := request.URL.Query().Get("reference")
 	if err := types.ValidateReference(reference); err != nil {
 		return "", newBadRequestError("%w", err)
@@ -181,7 +181,7 @@ func readReference(request *http.Request) (string, error) {
 	return reference, nil
 }
 
-func (g *gateway) handlePaymentLookup(request *http.Request) (response, error) {
+func (g *gateway) handlePaymentLookup(request *exchange) (response, error) {
 	reference, err := readReference(request)
 	if err != nil {
 		return response{}, err
@@ -189,15 +189,16 @@ func (g *gateway) handlePaymentLookup(request *http.Request) (response, error) {
 	return newPaymentResponse(reference, g.findResult(request.Context(), reference)), nil
 }
 
-func (g *gateway) handleCancellation(request *http.Request) (response, error) {
+func (g *gateway) handleCancellation(request *exchange) (response, error) {
 	reference, err := readReference(request)
 	if err != nil {
 		return response{}, err
 	}
-	return newPaymentResponse(reference, g.cancelPayments(request.Context(), []string{reference})[0]), nil
+	ctx := request.Context()
+	return newPaymentResponse(reference, g.cancelPayments(ctx, []client.Result{g.findResult(ctx, reference)})[0]), nil
 }
 
-func (g *gateway) handleReceipt(request *http.Request) (response, error) {
+func (g *gateway) handleReceipt(request *exchange) (response, error) {
 	reference, err := readReference(request)
 	if err != nil {
 		return response{}, err

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -17,6 +15,11 @@ import (
 
 // maxStatementEntries bounds a statement, which is held in memory so that its sum is checked before the first byte is sent.
 const maxStatementEntries = 100_000
+
+// maxBlockLead is more than the time of a block can be ahead of the gateway's clock.
+const maxBlockLead = time.Hour
+
+var errFutureStart = newBadRequestError("start is in the future, so the opening balance is not known")
 
 type entryReport struct {
 	Position     string     `json:"position"`
@@ -33,11 +36,11 @@ type entryReport struct {
 	TradeID      string     `json:"trade_id,omitempty"`
 }
 
-func convertEntries(entries []client.Entry) []entryReport {
+func convertEntries(entries []client.Entry, prefix string) []entryReport {
 	reports := make([]entryReport, len(entries))
 	for index, entry := range entries {
 		reports[index] = entryReport{
-			Position: iso20022.FormatPosition(entry.Position), Time: entry.Time.UTC(), Account: fmt.Sprint(entry.Account),
+			Position: prefix + iso20022.FormatPosition(entry.Position), Time: entry.Time.UTC(), Account: fmt.Sprint(entry.Account),
 			Direction: (&types.Entry{IsDebit: entry.IsDebit}).GetDirection(), Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(),
 			Firm: entry.Firm, Reference: entry.Reference, EndToEndID: entry.EndToEndID, MessageHash: entry.MessageHash, TradeID: entry.TradeID,
 		}
@@ -76,7 +79,7 @@ func parseTime(query url.Values, name string) (time.Time, error) {
 	return time.Time{}, newBadRequestError("%s is %.40q, expected a date or an RFC 3339 time after 1970, with %%2B for a plus sign", name, query.Get(name))
 }
 
-func (g *gateway) handleStatement(request *http.Request) (response, error) {
+func (g *gateway) handleStatement(request *exchange) (response, error) {
 	ctx, query := request.Context(), request.URL.Query()
 	id, idErr := parseAccountID("account", query.Get("account"))
 	start, startErr := parseTime(query, "start")
@@ -88,8 +91,8 @@ func (g *gateway) handleStatement(request *http.Request) (response, error) {
 	if !end.IsZero() && !start.Before(end) {
 		return response{}, newBadRequestError("start is not before end, which is excluded; one day is start=2027-01-31&end=2027-02-01")
 	}
-	if start.After(time.Now()) {
-		return response{}, newBadRequestError("start is in the future, so the opening balance is not known")
+	if time.Until(start) > maxBlockLead {
+		return response{}, errFutureStart
 	}
 	if err := g.checkOwnership(ctx, id); err != nil {
 		return response{}, err
@@ -98,15 +101,20 @@ func (g *gateway) handleStatement(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	statement := iso20022.Statement{Opening: source.Opening, Closing: source.Closing, StartTime: start, EndTime: end, IsProvisional: source.IsProvisional}
-	if end.IsZero() || source.IsProvisional {
-		statement.EndTime = time.Now()
+	statement := iso20022.Statement{
+		Opening: source.Opening, Closing: source.Closing, StartTime: start, EndTime: source.EndTime, IsProvisional: source.IsProvisional, EntryPrefix: g.chainTag.entryPrefix,
+	}
+	if start.After(statement.EndTime) {
+		return response{}, errFutureStart
 	}
 	if start.IsZero() {
 		statement.StartTime = slices.MinFunc([]time.Time{g.Client.GetGenesis().Time.ToTime(), statement.EndTime}, time.Time.Compare)
 	}
 	for line, err := range source.ReadLines(ctx) {
 		if err != nil {
+			return response{}, err
+		}
+		if err := g.reserveReport(request, len(statement.Entries)+1); err != nil {
 			return response{}, err
 		}
 		if statement.Entries = append(statement.Entries, line.Entry); len(statement.Entries) > maxStatementEntries {
@@ -118,32 +126,26 @@ func (g *gateway) handleStatement(request *http.Request) (response, error) {
 	}
 	asset := source.Closing.Asset
 	return newJSONResponse(http.StatusOK, map[string]any{
-		"account": fmt.Sprint(id), "asset": asset.GetCode(), "is_provisional": source.IsProvisional, "entries": convertEntries(statement.Entries),
+		"account": fmt.Sprint(id), "asset": asset.GetCode(), "is_provisional": source.IsProvisional, "entries": convertEntries(statement.Entries, statement.EntryPrefix),
 		"opening_balance": asset.FormatAmount(source.Opening.Balance), "closing_balance": asset.FormatAmount(source.Closing.Balance),
 	}), nil
 }
 
-func parseCursor(query url.Values) (types.Position, error) {
-	if !query.Has("cursor") {
-		return types.Position{}, nil
+func (g *gateway) handleNotifications(request *exchange) (answer response, err error) {
+	isJSON, err := parseFormat(request.URL.Query())
+	if err != nil {
+		return response{}, err
 	}
-	heightText, indexText, _ := strings.Cut(query.Get("cursor"), ":")
-	height, heightErr := strconv.ParseUint(heightText, 10, 53)
-	index, indexErr := strconv.ParseUint(indexText, 10, 32)
-	if heightErr != nil || indexErr != nil || height == 0 {
-		return types.Position{}, newBadRequestError("cursor is %.40q, expected the header Zuvaro-Next-Cursor of the previous answer", query.Get("cursor"))
-	}
-	return types.Position{Height: types.Height(height), Index: uint32(index)}, nil
-}
-
-func (g *gateway) handleNotifications(request *http.Request) (answer response, err error) {
-	cursor, cursorErr := parseCursor(request.URL.Query())
-	isJSON, formatErr := parseFormat(request.URL.Query())
-	if err := cmp.Or(cursorErr, formatErr); err != nil {
+	tag := g.chainTag
+	cursor, err := tag.parseCursor(request.URL.Query())
+	if err != nil {
 		return response{}, err
 	}
 	page, err := g.Client.ReadFeed(request.Context(), client.FeedRequest{Firm: g.Firm, Cursor: cursor, Follow: true})
 	if err != nil {
+		return response{}, err
+	}
+	if err := g.reserveReport(request, len(page.Entries)); err != nil {
 		return response{}, err
 	}
 	entries := make([]client.Entry, len(page.Entries))
@@ -154,10 +156,10 @@ func (g *gateway) handleNotifications(request *http.Request) (answer response, e
 	case len(entries) == 0:
 		answer.statusCode = http.StatusNoContent
 	case isJSON:
-		answer = newJSONResponse(http.StatusOK, map[string]any{"entries": convertEntries(entries)})
+		answer = newJSONResponse(http.StatusOK, map[string]any{"entries": convertEntries(entries, tag.entryPrefix)})
 	default:
-		answer, err = newXMLResponse(iso20022.EncodeNotification(entries, time.Now()))
+		answer, err = newXMLResponse(iso20022.EncodeNotification(entries, tag.entryPrefix, time.Now()))
 	}
-	answer.nextCursor = iso20022.FormatPosition(page.NextCursor)
+	answer.nextCursor = tag.formatCursor(page.NextCursor)
 	return answer, err
 }

@@ -7,16 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// maxConcurrentLookups bounds the lookups of one request.
-const maxConcurrentLookups = 16
 
 // prepareTransfers is buildTransfers, and checks that the firm owns each debit account. The ledger would
 // reject another firm's too, but would use up the UETR, which the firm may need for its own leg of that payment.
@@ -93,21 +88,6 @@ func (g *gateway) findResult(ctx context.Context, reference string) client.Resul
 	return result
 }
 
-// findResults is findResult for each of references.
-func (g *gateway) findResults(ctx context.Context, references []string) []client.Result {
-	results := make([]client.Result, len(references))
-	var lookups errgroup.Group
-	lookups.SetLimit(maxConcurrentLookups)
-	for index, reference := range references {
-		lookups.Go(func() error {
-			results[index] = g.findResult(ctx, reference)
-			return nil
-		})
-	}
-	_ = lookups.Wait() // A failed lookup is an unknown result.
-	return results
-}
-
 // getDefaultDeadline returns the deadline of a payment that has none of its own, or the zero time.
 func (g *gateway) getDefaultDeadline() time.Time {
 	if g.QueueTime == 0 {
@@ -116,16 +96,15 @@ func (g *gateway) getDefaultDeadline() time.Time {
 	return time.Now().Add(g.QueueTime)
 }
 
-// cancelPayments cancels those of the payments with references that wait, and returns the latest result of each payment.
+// cancelPayments cancels those of payments that wait, and returns the latest result of each.
 // Err of one that is still open says why.
-func (g *gateway) cancelPayments(ctx context.Context, references []string) []client.Result {
-	payments := g.findResults(ctx, references)
+func (g *gateway) cancelPayments(ctx context.Context, payments []client.Result) []client.Result {
 	var requests []client.ActionRequest
 	var openIndexes []int
 	for index := range payments {
 		if payments[index].IsOpen() {
 			// A second cancellation changes nothing, so each attempt can have a new reference, and a failed one blocks no other.
-			cancellation := &action.CancelInstruction{Firm: payments[index].GetOutcome().Firm, Reference: references[index]}
+			cancellation := &action.CancelInstruction{Firm: payments[index].GetOutcome().Firm, Reference: payments[index].GetOutcome().GetReference()}
 			requests, openIndexes = append(requests, client.ActionRequest{Reference: "cancel/" + rand.Text(), Action: cancellation}), append(openIndexes, index)
 		}
 	}

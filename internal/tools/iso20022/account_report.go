@@ -43,13 +43,17 @@ func newAccount(id types.AccountID, asset types.Asset) *element {
 	return newElement("Acct", newText("Id/Othr/Id", fmt.Sprint(id)), newText("Ccy", getCurrency(asset)), newText("Nm", asset.GetCode()))
 }
 
-func newEntry(entry *client.Entry) (*element, error) {
+// newEntry returns the element already encoded, which takes a fraction of the memory of its tree.
+func newEntry(entry *client.Entry, prefix string) (*element, error) {
 	amount, err := newAmount("Amt", entry.Asset, entry.Amount)
 	direction, counterpartyName := "CRDT", "DbtrAcct"
 	if entry.IsDebit {
 		direction, counterpartyName = "DBIT", "CdtrAcct"
 	}
 	uetr, isReturn := findUETR(entry.Reference)
+	if isReturn && entry.MessageHash.IsZero() { // Every pacs.004 sets the hash, so the reference only resembles that of a return.
+		uetr, isReturn = "", false
+	}
 	code := "ADJUSTMENT"
 	var counterparty *element
 	if entry.Counterparty != nil {
@@ -69,12 +73,12 @@ func newEntry(entry *client.Entry) (*element, error) {
 		details, endToEndID = append(details, "end_to_end_id="+endToEndID), ""
 	}
 	return newElement("Ntry",
-		newText("NtryRef", position+":"+direction[:1]), amount, newText("CdtDbtInd", direction), newText("Sts/Cd", "BOOK"),
+		newText("NtryRef", prefix+position+":"+direction[:1]), amount, newText("CdtDbtInd", direction), newText("Sts/Cd", "BOOK"),
 		newText("BookgDt/DtTm", formatTime(entry.Time)), newText("ValDt/DtTm", formatTime(entry.Time)), newText("AcctSvcrRef", position),
 		newText("BkTxCd/Prtry/Cd", code),
 		newElement("NtryDtls/TxDtls", newElement("Refs", newText("EndToEndId", endToEndID), newText("UETR", uetr)), counterparty,
 			newText("RmtInf/Ustrd", entry.Reference), newText("AddtlTxInf", strings.Join(details, " "))),
-		newText("AddtlNtryInf", entry.Firm)), err
+		newText("AddtlNtryInf", entry.Firm)).encodeElement(), err
 }
 
 // Statement is the content of a camt.053.
@@ -84,6 +88,8 @@ type Statement struct {
 	// IsProvisional says that the period has not ended.
 	IsProvisional bool
 	Entries       []client.Entry
+	// EntryPrefix starts each NtryRef.
+	EntryPrefix string
 }
 
 func newBalance(code string, account client.Account, balanceTime time.Time) (*element, error) {
@@ -107,7 +113,7 @@ func (s *Statement) Encode(now time.Time) ([]byte, error) {
 		newAccount(s.Closing.ID, s.Closing.Asset), opening, closing,
 	}
 	for index := range s.Entries {
-		entry, err := newEntry(&s.Entries[index])
+		entry, err := newEntry(&s.Entries[index], s.EntryPrefix)
 		if err != nil {
 			return nil, err
 		}
@@ -117,8 +123,8 @@ func (s *Statement) Encode(now time.Time) ([]byte, error) {
 }
 
 // EncodeNotification returns a camt.054 with one notification for each account of entries, which must not be empty.
-// It fails for an amount that the schema cannot hold.
-func EncodeNotification(entries []client.Entry, now time.Time) ([]byte, error) {
+// entryPrefix starts each NtryRef. It fails for an amount that the schema cannot hold.
+func EncodeNotification(entries []client.Entry, entryPrefix string, now time.Time) ([]byte, error) {
 	children, notifications := []*element{newGroupHeader(now)}, map[types.AccountID]*element{}
 	for index := range entries {
 		id := entries[index].Account
@@ -126,7 +132,7 @@ func EncodeNotification(entries []client.Entry, now time.Time) ([]byte, error) {
 			notifications[id] = newElement("Ntfctn", newText("Id", rand.Text()), newAccount(id, entries[index].Asset))
 			children = append(children, notifications[id])
 		}
-		entry, err := newEntry(&entries[index])
+		entry, err := newEntry(&entries[index], entryPrefix)
 		if err != nil {
 			return nil, err
 		}

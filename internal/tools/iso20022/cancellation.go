@@ -73,6 +73,8 @@ func (r *messageReader) readCancellationRequest(message *Message) {
 // convertCancellation gives a final state only if the payment has a verified end.
 func convertCancellation(payment *client.Result) (state, reason, detail string) {
 	switch outcome := payment.GetOutcome(); {
+	case payment.Status == client.StatusRefused:
+		return rejectedCancellation, "other_payment", fmt.Sprintf("nothing is cancelled: %v", payment.Err)
 	case outcome == nil:
 		return pendingCancellation, "", fmt.Sprintf("the payment has no known outcome, and may still settle; send this request again: %v", payment.Err)
 	case payment.IsOpen():

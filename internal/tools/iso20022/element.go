@@ -133,8 +133,10 @@ func nestElement(path string, inner *element) *element {
 	return inner
 }
 
+// typicalBytes holds a report of one payment, or one entry.
+const typicalBytes = 1024
+
 func encodeDocument(definition string, root *element) []byte {
-	const typicalBytes = 1024 // A report of one payment.
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalBytes))
 	buffer.WriteString(xml.Header + `<Document xmlns="` + namespacePrefix + definition + `">`)
 	root.writeTo(buffer)
@@ -142,7 +144,18 @@ func encodeDocument(definition string, root *element) []byte {
 	return buffer.Bytes()
 }
 
+// encodeElement returns an element without a name, whose text is the markup of e.
+func (e *element) encodeElement() *element {
+	buffer := bytes.NewBuffer(make([]byte, 0, typicalBytes))
+	e.writeTo(buffer)
+	return &element{text: buffer.Bytes()}
+}
+
 func (e *element) writeTo(buffer *bytes.Buffer) {
+	if e.name.Local == "" {
+		buffer.Write(e.text)
+		return
+	}
 	buffer.WriteByte('<')
 	buffer.WriteString(e.name.Local)
 	if e.currency != "" {

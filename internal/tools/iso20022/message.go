@@ -47,7 +47,9 @@ var (
 		"camt.056": {CancellationPurpose, "FIToFIPmtCxlReq", "TxInf", "Orgnl", "", ""},
 	}
 	definitionPattern = regexp.MustCompile(`^([a-z]{4}\.\d{3})\.\d{3}\.\d{2}$`)
-	decimalPattern    = regexp.MustCompile(`^\d{1,30}(\.\d{1,30})?$`)
+	// wrapperPattern matches the namespaces of ISO's own headers and envelopes.
+	wrapperPattern = regexp.MustCompile(`^` + namespacePrefix + `(DRAFT\d*)?(head|nvlp)\.`)
+	decimalPattern = regexp.MustCompile(`^\d{1,30}(\.\d{1,30})?$`)
 )
 
 // Message is a pacs.008, pacs.009, pacs.004, pacs.028 or camt.056 that has been read.
@@ -74,8 +76,11 @@ type Transaction struct {
 	// originalID and originalDefinition identify the message that carried the payment. A status request may omit them.
 	originalID, originalDefinition string
 	debitAgent, creditAgent        string
-	amount, currency               string
-	// date is IntrBkSttlmDt, and deadline the earliest time of SttlmTmReq. Either may be zero.
+	// debitMember and creditMember are the agents' clearing member ids, and settlementAccount is SttlmAcct. Each may be empty.
+	debitMember, creditMember, settlementAccount string
+	// amount and currency may be empty in a request.
+	amount, currency string
+	// date is IntrBkSttlmDt, and deadline the earliest of the expiry and the times of SttlmTmReq. Either may be zero.
 	date     string
 	deadline time.Time
 	// investigation is the case of a cancellation request, or zero.
@@ -87,13 +92,13 @@ type messageReader struct {
 	messageKind
 	root, header *element
 	isReturn     bool
-	today        string
+	now          time.Time
 	err          error
 }
 
 func (r *messageReader) recordRefusal(e *element, format string, arguments ...any) {
 	if r.err == nil {
-		r.err = fmt.Errorf("line %d: %s: %s", e.line, e.name.Local, fmt.Sprintf(format, arguments...))
+		r.err = fmt.Errorf("line %d: %.40s: %s", e.line, e.name.Local, fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -122,7 +127,7 @@ func (r *messageReader) readText(parent *element, path string, maxLength int) st
 	return text
 }
 
-// ReadMessage reads one message, alone or in any envelope. It refuses a settlement date after that of now.
+// ReadMessage reads one message, alone or in any envelope. It refuses a settlement date that begins after now.
 // An error names the line, the element and the cause.
 func ReadMessage(data []byte, now time.Time) (*Message, error) {
 	document, err := parseDocument(data)
@@ -130,14 +135,14 @@ func ReadMessage(data []byte, now time.Time) (*Message, error) {
 		return nil, err
 	}
 	roots := document.listOutermost(func(e *element) bool {
-		return strings.HasPrefix(e.name.Space, namespacePrefix) && !strings.HasPrefix(e.name.Space, namespacePrefix+"head.") && e.name.Local != "Document"
+		return strings.HasPrefix(e.name.Space, namespacePrefix) && !wrapperPattern.MatchString(e.name.Space) && e.name.Local != "Document"
 	})
 	if len(roots) != 1 {
 		return nil, fmt.Errorf("the input has %d messages in a namespace that starts with %s, expected 1", len(roots), namespacePrefix)
 	}
 	message := &Message{Definition: strings.TrimPrefix(roots[0].name.Space, namespacePrefix), hash: crypto.HashBytes(data)}
 	messageType := definitionPattern.ReplaceAllString(message.Definition, "$1")
-	r := &messageReader{messageKind: messageKinds[messageType], root: roots[0], isReturn: messageType == returnType, today: now.Format(time.DateOnly)}
+	r := &messageReader{messageKind: messageKinds[messageType], root: roots[0], isReturn: messageType == returnType, now: now}
 	if r.rootName != r.root.name.Local {
 		return nil, fmt.Errorf("line %d: %.40s: the message %.40q is not supported; expected pacs.008, pacs.009, pacs.004, pacs.028 or camt.056",
 			r.root.line, r.root.name.Local, message.Definition)
@@ -192,8 +197,15 @@ func (r *messageReader) readTransactions(message *Message) {
 		defaults.originalID, defaults.originalDefinition = message.ID, message.Definition
 		r.checkSettlementMethod()
 		r.readSharedFields(r.header, &defaults)
+		r.readDeadline(r.findElement(r.header, "XpryDtTm"), "", &defaults)
+		if account := r.findElement(r.header, "SttlmInf/SttlmAcct"); account != nil {
+			if defaults.settlementAccount = r.readText(account, "Id/Othr/Id", maxIDLength); defaults.settlementAccount == "" {
+				r.recordRefusal(account, "Id/Othr/Id is missing, expected the ledger account of InstgAgt or InstdAgt")
+			}
+		}
 	}
 	if r.appendTransactions(message, r.root, defaults); r.err == nil && r.purpose == PaymentPurpose {
+		r.checkElements(r.root, []string{"GrpHdr", "OrgnlGrpInf", "SplmtryData"}, r.transaction)
 		r.checkTotals(message.Transactions)
 	}
 }
@@ -247,6 +259,11 @@ func (r *messageReader) readRequest(e *element, transaction *Transaction) {
 	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
 		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
 	}
+	for _, path := range []string{"OrgnlTxRef/IntrBkSttlmAmt", "OrgnlIntrBkSttlmAmt"} {
+		if r.findElement(e, path) != nil {
+			transaction.amount, transaction.currency = r.readAmount(e, path)
+		}
+	}
 }
 
 func (r *messageReader) readPayment(e *element, transaction *Transaction) {
@@ -257,74 +274,41 @@ func (r *messageReader) readPayment(e *element, transaction *Transaction) {
 	if r.readSharedFields(e, transaction); transaction.debitAgent == "" || transaction.creditAgent == "" {
 		r.recordRefusal(e, "InstgAgt or InstdAgt is missing, here and in GrpHdr; they select the debit and the credit account")
 	}
-	r.readDeadline(r.findElement(e, "SttlmTmReq"), transaction)
+	r.readDeadlines(e, transaction)
 	transaction.amount, transaction.currency = r.readAmount(e, r.amount)
 	if !currencyPattern.MatchString(transaction.currency) {
 		r.recordRefusal(e, "Ccy of %s is %.20q, expected a currency of three upper-case letters", r.amount, transaction.currency)
 	}
 }
 
-// readDeadline takes the earliest of the times by which the payment must settle or be rejected. request may be nil.
-func (r *messageReader) readDeadline(request *element, transaction *Transaction) {
-	if e := r.findElement(request, "FrTm"); e != nil {
-		r.recordRefusal(e, "an earliest settlement time is not supported; send the message at that time")
-	}
-	for _, name := range []string{"CLSTm", "TillTm", "RjctTm"} {
-		e := r.findElement(request, name)
-		if e == nil {
-			continue
-		}
-		deadline, err := time.Parse(time.RFC3339, transaction.date+"T"+e.getText())
-		switch {
-		case transaction.date == "":
-			r.recordRefusal(e, "IntrBkSttlmDt is missing, so the day of this time is unknown")
-		case err != nil || deadline.UnixMilli() <= 0:
-			r.recordRefusal(e, "%.40q is not a time after 1970 with its offset from UTC, such as 17:00:00Z or 18:00:00+01:00", e.getText())
-		case transaction.deadline.IsZero() || deadline.Before(transaction.deadline):
-			transaction.deadline = deadline
-		}
-	}
-}
-
 // readSharedFields reads the elements that either the group header or a transaction can have.
 func (r *messageReader) readSharedFields(parent *element, transaction *Transaction) {
-	readSharedAgent := func(name, inherited string) string {
-		agent := r.readAgent(r.findElement(parent, name))
-		if agent != "" && inherited != "" && agent != inherited {
-			r.recordRefusal(parent, "%s is %q, but that of GrpHdr is %q", name, agent, inherited)
+	mergeName := func(elementName, name, inherited string) string {
+		if name != "" && inherited != "" && name != inherited {
+			r.recordRefusal(parent, "%s is %q, but that of GrpHdr is %q", elementName, name, inherited)
 		}
-		return cmp.Or(agent, inherited)
+		return cmp.Or(name, inherited)
 	}
-	transaction.debitAgent, transaction.creditAgent = readSharedAgent("InstgAgt", transaction.debitAgent), readSharedAgent("InstdAgt", transaction.creditAgent)
-	if e := r.findElement(parent, "IntrBkSttlmDt"); e != nil {
-		date := e.getText()
-		date = date[:min(len(date), len(time.DateOnly))] // A time zone may follow.
-		if _, err := time.Parse(time.DateOnly, date); err != nil {
-			r.recordRefusal(e, "%q is not a date of the form YYYY-MM-DD", date)
-		} else if date > r.today {
-			r.recordRefusal(e, "%s is after today, %s; the ledger settles as soon as it can, so send the message on that day", date, r.today)
-		}
-		transaction.date = date
+	readSharedAgent := func(elementName string, agent, member *string) {
+		bic, memberID := r.readAgent(r.findElement(parent, elementName))
+		*agent, *member = mergeName(elementName, cmp.Or(bic, memberID), *agent), mergeName(elementName, memberID, *member)
 	}
+	readSharedAgent("InstgAgt", &transaction.debitAgent, &transaction.debitMember)
+	readSharedAgent("InstdAgt", &transaction.creditAgent, &transaction.creditMember)
+	r.readDate(r.findElement(parent, "IntrBkSttlmDt"), transaction)
 }
 
-// readAgent returns "" if agent is nil.
-func (r *messageReader) readAgent(agent *element) string {
-	if agent == nil {
-		return ""
-	}
-	if bic := r.readText(agent, "FinInstnId/BICFI", maxIDLength); bic != "" {
-		return normalizeAgent(bic)
-	}
+// readAgent returns at least one of the two names, unless agent is nil.
+func (r *messageReader) readAgent(agent *element) (bic, memberID string) {
 	member := r.findElement(agent, "FinInstnId/ClrSysMmbId")
-	name := r.readText(member, "MmbId", maxIDLength)
-	if name == "" {
+	bic, memberID = r.readText(agent, "FinInstnId/BICFI", maxIDLength), r.readText(member, "MmbId", maxIDLength)
+	if agent != nil && bic == "" && memberID == "" {
 		r.recordRefusal(agent, "FinInstnId has neither BICFI nor ClrSysMmbId/MmbId")
 	}
-	if system := cmp.Or(r.readText(member, "ClrSysId/Cd", maxIDLength), r.readText(member, "ClrSysId/Prtry", maxIDLength)); system != "" {
-		name = system + "/" + name
+	if system := cmp.Or(r.readText(member, "ClrSysId/Cd", maxIDLength), r.readText(member, "ClrSysId/Prtry", maxIDLength)); system != "" && memberID != "" {
+		memberID = system + "/" + memberID
 	}
-	return normalizeAgent(name)
+	return normalizeAgent(bic), normalizeAgent(memberID)
 }
 
 func (r *messageReader) readAmount(parent *element, name string) (amount, currency string) {

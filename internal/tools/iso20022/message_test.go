@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	sampleUETR = "3f2b8c1e-5d47-4a90-b6e3-0c9d7a51f428"
-	debitAgent = "<InstgAgt><FinInstnId><BICFI>AAAAGB2L</BICFI></FinInstnId></InstgAgt>"
+	sampleUETR   = "3f2b8c1e-5d47-4a90-b6e3-0c9d7a51f428"
+	sampleMember = "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>011</MmbId></ClrSysMmbId>"
+	debitAgent   = "<InstgAgt><FinInstnId><BICFI>AAAAGB2L</BICFI></FinInstnId></InstgAgt>"
 )
 
 var (
@@ -23,7 +24,7 @@ var (
 	sampleTime    = time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
 	samplePayment = string(chaintest.Must(os.ReadFile("../../../examples/gateway/pacs.009.xml")))
 	sampleReturn  = editPayment("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>R-1</RtrId>",
-		"</PmtId>", "", "UETR", "OrgnlUETR", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt")
+		"</PmtId>", "", "UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt")
 	sampleCancellation = string(chaintest.Must(os.ReadFile("../../../examples/gateway/camt.056.xml")))
 	sampleAgents       = Agents{"AAAAGB2LXXX": {"USD": 101, "JPY": 104}, "USABA/011": {"USD": 101}, "BBBBUS33XXX": {"USD": 201, "JPY": 204}}
 )
@@ -56,6 +57,10 @@ func TestEquivalentMessagesGiveTheSameTransfer(t *testing.T) {
 		"plain":               samplePayment,
 		"byte order mark":     "\uFEFF" + strings.ReplaceAll(samplePayment, "\n", "\r\n"),
 		"envelope":            wrapPayment(`<Envelope><AppHdr xmlns="`+namespacePrefix+`head.001.001.02"><CpyDplct>DUPL</CpyDplct></AppHdr>`, "</Envelope>"),
+		"ISO's envelope":      wrapPayment(`<BizMsgEnvlp xmlns="`+namespacePrefix+`nvlp.001.001.01"><Hdr><AppHdr xmlns="`+namespacePrefix+`DRAFT2head.001.001.04"/></Hdr><Doc>`, "</Doc></BizMsgEnvlp>"),
+		"BIC and member id":   editPayment("AAAAGB2L</BICFI>", "AAAAGB2L</BICFI>"+sampleMember),
+		"settlement account":  editPayment("</SttlmMtd>", "</SttlmMtd><SttlmAcct><Id><Othr><Id>201</Id></Othr></Id></SttlmAcct>"),
+		"today in the east":   addToHeader("<IntrBkSttlmDt>2027-01-10+13:00</IntrBkSttlmDt>"),
 		"no Document":         editPayment("<Document xmlns=", `<Message xmlns="urn:x" xmlns:p=`, "</Document>", "</Message>", "FICdtTrf", "p:FICdtTrf"),
 		"prefixes":            editPayment("<?", "<?", "</", "</p:", "<", "<p:", "xmlns", "xmlns:p"),
 		"pacs.008":            editPayment("pacs.009.001.08", "pacs.008.001.12", "FICdtTrf", "FIToFICstmrCdtTrf"),
@@ -76,28 +81,34 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	transaction := samplePayment[strings.Index(samplePayment, "<CdtTrfTxInf>"):strings.Index(samplePayment, "</FICdtTrf>")]
 	document := samplePayment[strings.Index(samplePayment, "<Document"):]
 	for expectedCause, text := range map[string]string{
-		"0 root elements":                         "",
-		"2 root elements":                         samplePayment + document,
-		"has 2 messages":                          wrapPayment("<Batch>", document+"</Batch>"),
-		"has 0 messages":                          editPayment(namespacePrefix, "urn:x:"),
-		"unexpected EOF":                          samplePayment[:len(samplePayment)-20],
-		"requires UTF-8":                          editPayment("UTF-8", "ISO-8859-1"),
-		"DOCTYPE":                                 wrapPayment(`<!DOCTYPE d [<!ENTITY e "x">]>`, ""),
-		"invalid character entity":                editPayment("MSG-1", "&e;"),
-		"64 levels":                               strings.Repeat("<a>", maxDepth+1),
-		"limit of 33554432 bytes":                 strings.Repeat(" ", MaxMessageBytes+1),
-		"expected 1 to 10000":                     editPayment(transaction, strings.Repeat("<CdtTrfTxInf/>", maxTransactionCount+1)),
-		`"camt.053.001.08" is not supported`:      editPayment("pacs.009", "camt.053"),
-		"holds no payment":                        sampleCancellation,
-		"GrpCxl":                                  strings.Replace(sampleCancellation, "<TxInf>", "<OrgnlGrpInfAndCxl><GrpCxl>true</GrpCxl></OrgnlGrpInfAndCxl><TxInf>", 1),
-		"TxInf: OrgnlUETR":                        strings.Replace(sampleCancellation, sampleUETR, "", 1),
-		"Undrlyg is missing":                      strings.ReplaceAll(sampleCancellation, "Undrlyg", "Other"),
-		`CpyDplct is "CODU"`:                      "<E><AppHdr><CpyDplct>CODU</CpyDplct></AppHdr>" + sampleCancellation[strings.Index(sampleCancellation, "<Document"):] + "</E>",
-		"advice":                                  editPayment("CLRG", "COVE"),
-		"SttlmMtd is \"\"":                        editPayment("CLRG", ""),
-		`CpyDplct is "copy"`:                      wrapPayment("<E><AppHdr><CpyDplct> copy </CpyDplct></AppHdr>", "</E>"),
-		"but that of GrpHdr":                      addToHeader("<InstdAgt><FinInstnId><BICFI>ZZZZGB2L</BICFI></FinInstnId></InstdAgt>"),
-		`CpyDplct is "COPY"`:                      wrapPayment("<E><AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>", "</E>"),
+		"0 root elements":                      "",
+		"2 root elements":                      samplePayment + document,
+		"has 2 messages":                       wrapPayment("<Batch>", document+"</Batch>"),
+		"has 0 messages":                       editPayment(namespacePrefix, "urn:x:"),
+		"unexpected EOF":                       samplePayment[:len(samplePayment)-20],
+		"requires UTF-8":                       editPayment("UTF-8", "ISO-8859-1"),
+		"DOCTYPE":                              wrapPayment(`<!DOCTYPE d [<!ENTITY e "x">]>`, ""),
+		"invalid character entity":             editPayment("MSG-1", "&e;"),
+		"64 levels":                            strings.Repeat("<a>", maxDepth+1),
+		"limit of 33554432 bytes":              strings.Repeat(" ", MaxMessageBytes+1),
+		"expected 1 to 10000":                  editPayment(transaction, strings.Repeat("<CdtTrfTxInf/>", maxTransactionCount+1)),
+		`"camt.053.001.08" is not supported`:   editPayment("pacs.009", "camt.053"),
+		"holds no payment":                     sampleCancellation,
+		"GrpCxl":                               strings.Replace(sampleCancellation, "<TxInf>", "<OrgnlGrpInfAndCxl><GrpCxl>true</GrpCxl></OrgnlGrpInfAndCxl><TxInf>", 1),
+		"TxInf: OrgnlUETR":                     strings.Replace(sampleCancellation, sampleUETR, "", 1),
+		"Undrlyg is missing":                   strings.ReplaceAll(sampleCancellation, "Undrlyg", "Other"),
+		`CpyDplct is "CODU"`:                   "<E><AppHdr><CpyDplct>CODU</CpyDplct></AppHdr>" + sampleCancellation[strings.Index(sampleCancellation, "<Document"):] + "</E>",
+		"advice":                               editPayment("CLRG", "COVE"),
+		"SttlmMtd is \"\"":                     editPayment("CLRG", ""),
+		`CpyDplct is "copy"`:                   wrapPayment("<E><AppHdr><CpyDplct> copy </CpyDplct></AppHdr>", "</E>"),
+		"but that of GrpHdr":                   addToHeader("<InstdAgt><FinInstnId><BICFI>ZZZZGB2L</BICFI></FinInstnId></InstdAgt>"),
+		`CpyDplct is "COPY"`:                   wrapPayment("<E><AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>", "</E>"),
+		"InstdAgt: the agent is contradictory": editPayment("BBBBUS33</BICFI>", "BBBBUS33</BICFI>"+sampleMember),
+		`SttlmAcct is "301"`:                   editPayment("</SttlmMtd>", "</SttlmMtd><SttlmAcct><Id><Othr><Id>301</Id></Othr></Id></SttlmAcct>"),
+		"Id/Othr/Id is missing":                editPayment("</SttlmMtd>", "</SttlmMtd><SttlmAcct><Id><IBAN>GB00</IBAN></Id></SttlmAcct>"),
+		"2027-01-09-13:00 is after today, 2027-01-08": addToHeader("<IntrBkSttlmDt>2027-01-09-13:00</IntrBkSttlmDt>"),
+		"with an optional offset":                     addToHeader("<IntrBkSttlmDt>2027-01-09T23:00:00Z</IntrBkSttlmDt>"),
+		"XpryDtTm: \"2027-01-09T13:00:00\" is not":    addToHeader("<XpryDtTm>2027-01-09T13:00:00</XpryDtTm>"),
 		"GrpRtr":                                  addToHeader("<GrpRtr>true</GrpRtr>"),
 		"MsgId is missing":                        editPayment("MSG-1", ""),
 		"line 12: EndToEndId: expected a text":    editPayment("INV-1001", strings.Repeat("x", 36)),
@@ -175,7 +186,9 @@ func TestPaymentWaitsUntilItsEarliestTimeOrElseTheDefault(t *testing.T) {
 	defaultDeadline := sampleTime.Add(time.Minute)
 	for text, expected := range map[string]time.Time{
 		samplePayment: defaultDeadline,
-		requestTimes("<TillTm>17:00:00Z</TillTm><RjctTm>17:30:00.5+01:00</RjctTm>"): sampleTime.Add(4*time.Hour + 30*time.Minute + time.Second/2),
+		addToHeader("<XpryDtTm>2027-01-09T11:00:00Z</XpryDtTm>"): sampleTime.Add(-time.Hour),
+		editPayment("</GrpHdr>", "<XpryDtTm>2027-01-09T15:00:00Z</XpryDtTm></GrpHdr>", "<Dbtr>", "<AddtlDtTm><XpryDtTm>2027-01-09T14:00:00+01:00</XpryDtTm></AddtlDtTm><Dbtr>"): sampleTime.Add(time.Hour),
+		requestTimes("<TillTm>17:00:00Z</TillTm><RjctTm>17:30:00.5+01:00</RjctTm>"):                                                                                             sampleTime.Add(4*time.Hour + 30*time.Minute + time.Second/2),
 	} {
 		message := chaintest.Must(ReadMessage([]byte(text), sampleTime))
 		fields := chaintest.Must(message.ListTransfers(&Directory{Agents: sampleAgents, Assets: []types.Asset{usd}}, defaultDeadline))[0].Options.GetFields()
@@ -193,5 +206,19 @@ func TestBICOnTheLedgerSelectsTheDefaultAccountAndThePayee(t *testing.T) {
 		if fields := transfer.Options.GetFields(); transfer.Debit != 7 || transfer.Credit != expectedCredit || *fields.CreditFirm != 1 || fields.EndToEndID != "" {
 			t.Errorf("the transfer is %+v with %+v, expected one from 7 to %d of firm 1, without an end_to_end_id", transfer, fields, expectedCredit)
 		}
+	}
+}
+
+func TestUnknownElementOfTheSettlementIsRefused(t *testing.T) {
+	text := strings.Replace(requestTimes(""), "<Dbtr>", "<AddtlDtTm></AddtlDtTm><PmtSgntr></PmtSgntr><Dbtr>", 1)
+	for _, parent := range []string{"FICdtTrf", "GrpHdr", "SttlmInf", "CdtTrfTxInf", "SttlmTmReq", "AddtlDtTm", "PmtSgntr"} {
+		for _, name := range []string{"NotBfr", "RtrdIntrBkSttlmAmt"} {
+			if _, err := readTransfers(strings.Replace(text, "</"+parent, "<"+name+"/></"+parent, 1)); err == nil || !strings.Contains(err.Error(), name+": the element is not supported in "+parent) {
+				t.Errorf("%s in %s: the error is %v, expected a refusal that names both", name, parent, err)
+			}
+		}
+	}
+	if _, err := readTransfers(strings.Replace(text, "</Dbtr>", "<Other/></Dbtr><SplmtryData><Other/></SplmtryData>", 1)); err != nil {
+		t.Errorf("an unknown element inside information is refused: %v", err)
 	}
 }

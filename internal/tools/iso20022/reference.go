@@ -35,3 +35,9 @@ func findUETR(reference string) (uetr string, isReturn bool) {
 	}
 	return uetr, isReturn
 }
+
+// lacksReturnID reports whether reference is that of a return without RtrId.
+func lacksReturnID(reference string) bool {
+	_, isReturn := findUETR(reference)
+	return isReturn && reference[uetrLength:] == "/"
+}

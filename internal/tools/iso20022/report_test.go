@@ -43,15 +43,15 @@ func TestStatusWithoutAnOutcomeOfTheReferenceIsPending(t *testing.T) {
 func TestReportsHoldEveryEntryWithItsUETR(t *testing.T) {
 	position, security := types.Position{Height: 7, Index: 2}, chaintest.Must(types.NewAsset("GILT30", 0))
 	entries := []client.Entry{
-		{Position: position, Time: sampleTime, Account: 201, Amount: 150, Asset: usd, Counterparty: new(types.AccountID(101)), Firm: "alpha", Reference: sampleUETR + "/R"},
+		{Position: position, Time: sampleTime, Account: 201, Amount: 150, Asset: usd, Counterparty: new(types.AccountID(101)), Firm: "alpha", Reference: sampleUETR + "/R", MessageHash: types.Hash{1}},
 		{Position: position, Time: sampleTime, Account: 205, IsDebit: true, Amount: 3, Asset: security, Firm: "beta", Reference: "<b>&"},
 	}
 	account := "<Acct><Id><Othr><Id>201</Id></Othr></Id><Ccy>USD</Ccy><Nm>USD</Nm></Acct>"
 	entry := `<Ntry><NtryRef>7:2:C</NtryRef><Amt Ccy="USD">1.50</Amt><CdtDbtInd>CRDT</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>T</DtTm></BookgDt>` +
 		"<ValDt><DtTm>T</DtTm></ValDt><AcctSvcrRef>7:2</AcctSvcrRef><BkTxCd><Prtry><Cd>RETURN</Cd></Prtry></BkTxCd><NtryDtls><TxDtls><Refs><UETR>" + sampleUETR +
 		"</UETR></Refs><RltdPties><DbtrAcct><Id><Othr><Id>101</Id></Othr></Id></DbtrAcct></RltdPties><RmtInf><Ustrd>" + sampleUETR +
-		"/R</Ustrd></RmtInf></TxDtls></NtryDtls><AddtlNtryInf>alpha</AddtlNtryInf></Ntry>"
-	notification := chaintest.Must(EncodeNotification(entries, sampleTime))
+		"/R</Ustrd></RmtInf><AddtlTxInf>message_hash=" + types.Hash{1}.String() + "</AddtlTxInf></TxDtls></NtryDtls><AddtlNtryInf>alpha</AddtlNtryInf></Ntry>"
+	notification := chaintest.Must(EncodeNotification(entries, "", sampleTime))
 	expectContent(t, notification, "<Ntfctn><Id>ID</Id>"+account+entry+"</Ntfctn>")
 	expectContent(t, notification, `<Ccy>XXX</Ccy><Nm>GILT30</Nm></Acct><Ntry><NtryRef>7:2:D</NtryRef><Amt Ccy="XXX">3</Amt><CdtDbtInd>DBIT<`)
 	expectContent(t, notification, "<Cd>ADJUSTMENT</Cd></Prtry></BkTxCd><NtryDtls><TxDtls><RmtInf><Ustrd>&lt;b&gt;&amp;</Ustrd>")
@@ -74,7 +74,7 @@ func TestAmountIsNeverRounded(t *testing.T) {
 			t.Errorf("%d minor units are %q with error %v, expected %q", amount, actual.getText(), err, expected)
 		}
 	}
-	if _, err := EncodeNotification([]client.Entry{{Amount: types.MaxAmount, Asset: usd}}, sampleTime); err == nil {
+	if _, err := EncodeNotification([]client.Entry{{Amount: types.MaxAmount, Asset: usd}}, "", sampleTime); err == nil {
 		t.Error("an amount of 19 digits was encoded")
 	}
 }
@@ -92,8 +92,15 @@ func TestEntryHasItsPaymentData(t *testing.T) {
 	longID := strings.Repeat("x", maxIDLength+1)
 	notification := chaintest.Must(EncodeNotification([]client.Entry{
 		{Asset: usd, Reference: sampleUETR, EndToEndID: "<1>", MessageHash: types.Hash{1}}, {Asset: usd, Reference: "r", EndToEndID: longID, TradeID: "T 1"},
-	}, sampleTime))
+	}, "", sampleTime))
 	expectContent(t, notification, "<Refs><EndToEndId>&lt;1&gt;</EndToEndId><UETR>"+sampleUETR+"</UETR></Refs>")
 	expectContent(t, notification, "</RmtInf><AddtlTxInf>message_hash="+types.Hash{1}.String()+"</AddtlTxInf>")
 	expectContent(t, notification, "<TxDtls><RmtInf><Ustrd>r</Ustrd></RmtInf><AddtlTxInf>trade_id=&#34;T 1&#34; end_to_end_id="+longID+"<")
+}
+
+func TestNumberedReferenceWithoutAMessageIsNoReturn(t *testing.T) {
+	entry := client.Entry{Position: types.Position{Height: 7}, Asset: usd, Counterparty: new(types.AccountID(101)), Reference: sampleUETR + "/1"}
+	notification := chaintest.Must(EncodeNotification([]client.Entry{entry}, "0a1b2c3d:", sampleTime))
+	expectContent(t, notification, "<Cd>TRANSFER</Cd></Prtry></BkTxCd><NtryDtls><TxDtls><RltdPties>")
+	expectContent(t, notification, "<NtryRef>0a1b2c3d:7:0:C<")
 }

@@ -37,6 +37,8 @@ func convertResult(result *client.Result) (status, reason, detail string) {
 	switch outcome := result.GetOutcome(); {
 	case errors.Is(result.Err, client.ErrReferenceUsed) && result.Status == client.StatusRefused:
 		return "RJCT", "AM05", result.Err.Error()
+	case errors.Is(result.Err, errUncertainIdentity):
+		return "PDNG", "", result.Err.Error()
 	case outcome == nil:
 		return "PDNG", "", fmt.Sprintf("no outcome is known; send the payment again with the same UETR: %v", result.Err)
 	case outcome.Action != nil:
@@ -44,7 +46,7 @@ func convertResult(result *client.Result) (status, reason, detail string) {
 	case outcome.Status == types.StatusSettled:
 		return "ACCC", "", ""
 	case outcome.Status == types.StatusWaiting:
-		return "PDNG", "", "waiting for funds or an approval until " + formatTime(outcome.Transfer.Options.GetFields().Deadline.ToTime())
+		return "PDNG", "", "waiting for funds or an approval until " + formatTime(ConvertDeadline(outcome.Transfer.Options.GetFields().Deadline))
 	case reasonCodes[outcome.Status] != "":
 		return "RJCT", reasonCodes[outcome.Status], result.Status
 	}

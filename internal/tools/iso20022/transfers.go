@@ -79,6 +79,9 @@ func (t *Transaction) buildTransfer(directory *Directory, messageHash types.Hash
 	if transfer.Debit == transfer.Credit {
 		return transfer, fmt.Errorf("InstgAgt and InstdAgt both have the account %d, so the transfer would move nothing", transfer.Debit)
 	}
+	if err := t.checkSecondaryNames(directory.Agents, &transfer); err != nil {
+		return transfer, err
+	}
 	if transfer.Asset, err = directory.FindAsset(t.currency); err != nil {
 		return transfer, fmt.Errorf("the attribute Ccy is %s: %w", t.currency, err)
 	}
@@ -103,7 +106,7 @@ func (t *Transaction) buildTransfer(directory *Directory, messageHash types.Hash
 func RecognizeRepeat(transfer *types.Transfer, result client.Result) client.Result {
 	conflict, isConflict := errors.AsType[*client.ConflictError](result.Err)
 	if !isConflict || !conflict.First.HasReceipt() {
-		return result
+		return checkReturnIdentity(transfer, result)
 	}
 	first := conflict.First.GetOutcome()
 	payee, firstPayee := transfer.Options.GetFields().CreditFirm, first.Transfer.Options.GetFields().CreditFirm
@@ -113,5 +116,5 @@ func RecognizeRepeat(transfer *types.Transfer, result client.Result) client.Resu
 	}
 	result = conflict.First
 	result.IsRepeat = true
-	return result
+	return checkReturnIdentity(transfer, result)
 }

@@ -1,0 +1,84 @@
+package processtest
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func formatMessage(definition, rootName, content string) string {
+	return fmt.Sprintf(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:%s"><%s>%s</%[2]s></Document>`, definition, rootName, content)
+}
+
+func formatStatusRequest(transactions string) string {
+	return formatMessage("pacs.028.001.03", "FIToFIPmtStsReq", "<GrpHdr><MsgId>Q</MsgId></GrpHdr>"+transactions)
+}
+
+func formatCancellation(transactions string) string {
+	return formatMessage("camt.056.001.08", "FIToFIPmtCxlReq", "<Assgnmt><Id>C</Id></Assgnmt><Undrlyg>"+transactions+"</Undrlyg>")
+}
+
+func formatOriginal(uetr, elements string) string {
+	return "<TxInf><OrgnlUETR>" + uetr + "</OrgnlUETR>" + elements + "</TxInf>"
+}
+
+func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
+	t.Parallel()
+	options := devnettest.NewInitOptions(t, 4)
+	options.Overrides = append(options.Overrides, "index.statements=true")
+	options.BICs, options.DefaultAccounts = map[string]string{"firm00": "AAAAGB2LXXX", "firm01": "BBBBUS33XXX"}, []types.AccountID{101, 201}
+	cluster := devnettest.Start(t, options)
+	content, err := os.ReadFile(gatewaySamplePath)
+	requireNoError(t, err)
+	const path = "/v1/messages"
+	g, sample := startGateway(t, cluster.Directory, "firm00"), string(content)
+	getUETR := func(index int) string { return fmt.Sprintf("%s%012d", gatewaySampleUETR[:24], index) }
+	expectCount := func(answer, part string, expected int) {
+		t.Helper()
+		if count := strings.Count(answer, part); count != expected {
+			t.Errorf("the answer has %q %d times, expected %d: %.2000s", part, count, expected, answer)
+		}
+	}
+
+	// All but the first of these payments wait for funds.
+	const paymentCount = 300
+	transaction := sample[strings.Index(sample, "<CdtTrfTxInf>"):strings.Index(sample, "</FICdtTrf>")]
+	payments, originals := transaction, formatOriginal(gatewaySampleUETR, "")+formatOriginal(getUETR(0), "")
+	for index := 1; index < paymentCount; index++ {
+		payments += strings.NewReplacer(gatewaySampleUETR, getUETR(index), "1250.00", "9000000").Replace(transaction)
+		originals += formatOriginal(getUETR(index), "")
+	}
+	expiry := "<XpryDtTm>" + time.Now().Add(time.Hour).Format(time.RFC3339) + "</XpryDtTm>"
+	expectCount(g.expectAnswer(path, strings.NewReplacer(transaction, payments, "<NbOfTxs>1", fmt.Sprint(expiry, "<NbOfTxs>", paymentCount)).Replace(sample), "ACCC"), "waiting for funds", paymentCount-1)
+
+	otherAmount, otherID := `<OrgnlTxRef><IntrBkSttlmAmt Ccy="USD">7</IntrBkSttlmAmt></OrgnlTxRef>`, "<OrgnlEndToEndId>OTHER</OrgnlEndToEndId>"
+	sameTerms := `<OrgnlEndToEndId>INV-1001</OrgnlEndToEndId><OrgnlTxRef><IntrBkSttlmAmt Ccy="USD">1250</IntrBkSttlmAmt></OrgnlTxRef>`
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, sameTerms)), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherAmount)), "<TxSts>RJCT<", "AM05")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherID)), "<TxSts>PDNG<", "INV-1001")
+	expectCount(g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), otherAmount)+formatOriginal(getUETR(2), otherID)), "<Conf>RJCR<"), "other_payment", 2)
+
+	expectCount(g.expectAnswer(path, formatStatusRequest(originals), "<TxSts>ACCC<", "no outcome is known"), "waiting for funds", paymentCount-1)
+	expectCount(g.expectAnswer(path, formatCancellation(originals), "<TxCxlSts>RJCR<", "<TxCxlSts>PDCR<"), "<TxCxlSts>ACCR<", paymentCount-1)
+	expectCount(g.expectAnswer(path, formatStatusRequest(originals)), "DS02", paymentCount-1)
+
+	unnamedReturn := strings.NewReplacer("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "", "</PmtId>", "",
+		"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(sample)
+	g.expectAnswer(path, unnamedReturn, "<TxSts>ACCC<")
+	g.expectAnswer(path, strings.Replace(unnamedReturn, "MSG-1", "MSG-2", 1), "<TxSts>PDNG<", "RtrId")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, "<OrgnlGrpInf><OrgnlMsgId>MSG-2</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>")), "<TxSts>PDNG<")
+	g.expectAnswer(path, unnamedReturn, "<TxSts>ACCC<")
+
+	g.expectAnswer("/v1/payments", `{"reference": "FAR", "debit_account": "101", "credit_account": "201", "amount": "9000000", "asset": "USD", "wait": true,
+		"deadline": "9999-12-31T23:59:59-05:00"}`, "202 Accepted", `"deadline":"9999-12-31T23:59:59.999Z"`)
+
+	g.expectAnswer("/v1/statement?account=101&start="+time.Now().UTC().Add(10*time.Minute).Format(time.RFC3339), "", "400 Bad", "in the future")
+	end := regexp.MustCompile("<ToDtTm>(.*?)<").FindStringSubmatch(g.expectAnswer("/v1/statement?account=101", "", "CLBD"))[1]
+	expectCount(g.expectAnswer("/v1/statement?account=101&start="+end, "", "200 OK"), "<Ntry>", 0)
+}
