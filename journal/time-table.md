@@ -1,0 +1,67 @@
+# Where the time goes at full size, and the limits
+
+These runs measured release 0.5.0, commit 22a1c272. Latencies run from a transfer's scheduled time to its verified receipt, in an open loop.
+The regional network has 40 ms between sites, and the global one 80 to 200 ms.
+
+**Questions.** One 32-core machine has neither the cores nor the links of 200 validators. Where does their time go, at what load do they stop keeping up, and do they recover?
+
+**Method.** 200 validators, five on each of 40 virtual machines with 4 AMD EPYC cores and no AVX-512, in four sites; four load machines of 8 cores at the first site. MTU 1500, CUBIC, 0.01% loss; traffic passes a tunnel that uses
+the machines' cores. Default settings, `bench generate --seed 7741`, a million accounts, a young index. The regional runs followed each other on one chain. One run a column, on one allocation; hosts took up to 37% of single machines.
+Every model check passed unless stated. A script sampled each machine's processor, disk and network counters and each validator's metrics every 2 s.
+
+## The table
+
+Phases are milliseconds after the block's time: the mean of each validator, and then **half / 90% / last** of the validators. A transfer first waits up to 990 ms for its block's cut.
+
+| | Global, 15,000/s | Regional, 100,000/s, cold | Again | A third time | 200,000/s offered | 30,000 signatures/s | 60,000 offered |
+|---|---|---|---|---|---|---|---|
+| Typical wait; slowest 1%, s | 0.83; **1.40** | 1.36; **10.2** | 0.98; **4.6** | 0.88; **1.9** | 8.7; 4% not sent | 0.96; **1.9** | 9.1; 40 |
+| Executed a second | | | | | **117,000**; 141,000 late in the run | | **27,000** |
+| The limit | 1.3 s | 1.15 s | 1.15 s | 1.15 s | 235,000/s | 1.15 s | 52,000/s |
+| Proposal received | 69/90/106 | 56/589/5,540 | 43/80/582 | 38/54/251 | 83/612/2,918 | 53/70/258 | 61/275/862 |
+| Block checked | 84/106/133 | 145/544/7,023 | 81/120/674 | 68/88/214 | 317/685/2,238 | 115/157/232 | 177/296/1,281 |
+| Polka, where it was seen | 146/173/190 | 222/242/538 | 128/142/158 | 114/127/140 | 438/461/530 | 166/178/192 | 230/247/337 |
+| Commit synced | 206/238/269 | 310/541/7,461 | 198/234/1,012 | 183/205/317 | 522/588/2,553 | 224/253/331 | 301/358/1,506 |
+| Confirmed | 259/285/306 | 369/560/7,461 | 245/265/1,007 | 226/242/341 | 586/635/2,565 | 264/281/353 | 344/395/1,523 |
+| Median machine: computing, % | 11 | 39 | 34 | 35 | 41 | 53 | 49 |
+| Kernel, with sending, % | 8 | 23 | 17 | 15 | 21 | 11 | 12 |
+| Waiting for the disk; disk busy, % | 0; 5 | 0; 7 | 0; 7 | 0; 8 | 0; 8 | 0; 6 | 0; 7 |
+| **Idle, %** | 79 | **36** | 47 | 48 | **36** | 34 | **37** |
+| Sent by the median; the busiest machine, Mbit/s | 13; 38 | 98; 244 | 67; 201 | 65; 202 | 109; 246 | 56; 154 | 68; 181 |
+| The last validator | At the furthest site | On a machine with much system time | v000 | v001 | On the machine that lost most to its host | v003 | v000 |
+
+A second global run had 1.40 s too.
+
+**The limits.** A wait is 0.99 s for the cut, the hops of three vote steps, 30 ms of work and a client round trip. A rate is the load at which today's code would use all four cores, extrapolated from the busy share at 15,000
+and 100,000 a second, or at 30,000 signatures. At 235,000 a second the busiest relays would also reach the tunnel's few hundred Mbit/s.
+
+**What it shows.**
+- At the brief's load the wait is within 8% of the limit. Nothing is left there.
+- **The chain stops keeping up with over a third of the processors idle.** At 200,000 a second, blocks are checked 250 ms later than at 100,000. Whether validators wait for pulled bundles, for their own single-threaded stages or for the block budget was not measured.
+  Kernel time was not split into sending, page faults and the tunnel.
+- **The tail is the busiest firm's.** In the second run at 100,000 its p99 was 5.9 s, and no other firm's above 2.0 s. Its machine, which has v000 to v004, was about a second behind with 63% of its time in validators, and its rows stayed there.
+  When only its backlog was left at 60,000 signatures, the chain executed 16,000 a second, against 33,000 before.
+- v000 was also last, by 7 s, in a run in which its firm was quiet. Something may always choose the first validator; untraced.
+- A cold step to 100,000 a second needed 23 s to reach a p99 below 3 s.
+
+**What to change.** Up to the 90% mark the machines wait more than they compute, and the tail follows one firm's entry node. So the coordination comes first, and not the cost of a transfer:
+the recovery from the faults below, then the causes of the waits at saturation, which this table does not separate.
+
+## Faults at the limits
+
+Regional network. "Flat" is `--group-share 0.04 --top-firm-share 0.05` with powers of 1,000 to 1,900.
+
+| Id | Load and faults | Result |
+|---|---|---|
+| F1 | 60,000/s. 32% of the power is paused at 12 s, and restarted at 27 s | p99 3.9 s |
+| F2 | 60,000/s, flat. v000 to v049, the clients' site, are killed at 10 s | p99 2.8 s¹ |
+| F3 | 60,000/s, flat. v100 to v159 are paused at 12 s and restarted at 27 s; v000 to v049 are killed at 42 s | **Collapse.** The 60 were still behind 15 s after their restart. Then about 4,000 a second until the clients were stopped, 2 minutes later. Not checked |
+| F4 | F3 at 15,000/s | p99 1.4 s¹ |
+| F5 | 60,000/s. v100 to v199, a quarter of the power, are wiped at 12 s and started at 15 s, after 3.6 million transfers | **Blocks stall though the others are a quorum;** 7% of the rows timed out after 30 s. 54 s later only half of the 100 voted |
+| F6 | 15,000/s. All are killed at 10 s, and started at 30 s | Receipts 4 s later; the backlog was gone after 17 s |
+| F7 | `zuvaro-testkit record --rate 15000 --duration 170s --client-faults`. Power losses of a machine (12 s), a site (40 s) and all (75 s); a site cut off (28 to 58 s), wiped (115 s), paused (128 to 136 s); no quorum (148 to 156 s) | **Collapse after the last fault:** about 3,000 a second for 2 minutes with every validator up, until the backlog ended. Roots rose from 24 to the cap of 144. Restarted validators voted after up to 12 s, wiped ones after up to 40 s. The check found no broken promise in 2.7 million acknowledged rows |
+| F8 | F7 with `--reference-window 40` | Collapse; 102 lost rounds. Rows were still open after 5 more minutes, and `check` refused the record for that, so it has no verdict |
+
+¹ No model check: reading the balances of the ten firms without a node timed out, in a modified load tool that read twelve firms at once.
+
+An auditor without an own node read a million balances in 10 to 94 s, and four million in 280 to 315 s, bound by its own machine and link.
