@@ -131,6 +131,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Payment files: a declared layout](declared-file-layout.md)
 - [The desk's commands](desk-commands.md)
 - [The gateway and external keys](gateway.md)
+- [What the gateway may claim about a message](gateway-answers.md)
 - [Defaults that a warning covered](defaults.md)
 - [Fault injection, diagnosis and payment files](tooling.md)
 
@@ -155,6 +156,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Measurements
 
+- [Where the time goes at full size, and the limits](time-table.md)
 - [Protocol 4 on the reference cluster](reference-cluster.md)
 - [The reference cluster before release 0.5.0](release-runs.md)
 - [The baseline, and 200 validators on one machine](baseline.md)
