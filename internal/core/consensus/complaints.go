@@ -237,6 +237,6 @@ func (c *complaintCollector) forwardProposal() {
 		return isServed || index == round.proposer
 	})
 	forwarded := *round.proposal
-	forwarded.IsForwarded, forwarded.IsRelayed = true, false
+	forwarded.IsForwarded = true
 	c.sendToIndexes(recipients, &forwarded)
 }

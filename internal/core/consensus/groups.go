@@ -212,7 +212,7 @@ func (e *environment) selectPeerWindow(peers []transport.PeerID, attempt int) []
 // relayProposal passes on the current round's proposal.
 func (e *environment) relayProposal() {
 	relayed := *e.round.proposal
-	relayed.IsForwarded, relayed.IsRelayed = false, true
+	relayed.IsRelayed = true
 	e.relayToGroups(&relayed, false)
 }
 

@@ -196,3 +196,30 @@ func TestAggregatorServesTheLaneOfOneThatHasNotVoted(t *testing.T) {
 		t.Errorf("the absence of %d members makes a sum leave its lane at once, expected that of the 2 other aggregators", widenedCount)
 	}
 }
+
+// A receiver that lacks the polka verifies it, and distrusts the relay of an invalid one.
+func TestRelayedProposalCarriesOnlyAVerifiedPolka(t *testing.T) {
+	h := newGroupedHarness(t)
+	h.endRound(1)
+	block := h.newBlock(1, 2)
+	polka := block.Header.GetStatement(types.Prevote, 2)
+	h.certify(polka)
+	h.endRound(2)
+	proposal := h.newProposal(block, 3, 2)
+	proposal.Polka.Signature[5]++
+	h.machine.HandleMessage(h.getPeer(h.view.GetProposer(3)), proposal)
+	relayCount := 0
+	for _, effect := range h.machine.TakeEffects() {
+		send, _ := effect.(consensus.Send)
+		if relayed, isProposal := send.Message.(*consensus.ProposalMessage); isProposal {
+			relayCount++
+			attached := types.SignedStatement{Statement: polka, Aggregate: relayed.Polka.Aggregate}
+			if err := attached.VerifyQuorum(modelscheme.Scheme{}, h.view.ChainID, h.view.Validators); err != nil {
+				t.Errorf("the relayed polka does not verify: %v", err)
+			}
+		}
+	}
+	if relayCount != 1 {
+		t.Errorf("the proposal was relayed %d times, expected 1", relayCount)
+	}
+}

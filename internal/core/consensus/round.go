@@ -80,14 +80,18 @@ func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMess
 		r.filter.distrustPeer(peer)
 		return
 	}
-	if message.Polka != nil && !r.checkAttachedPolka(peer, header, *message.Polka) {
-		return
+	// The signature covers neither the polka nor the flags, and this node passes on what it stores.
+	verified := &ProposalMessage{Round: message.Round, Signature: message.Signature, Manifest: message.Manifest}
+	if message.Polka != nil {
+		if verified.Polka = r.resolveAttachedPolka(peer, header, *message.Polka); verified.Polka == nil {
+			return
+		}
 	}
 	r.observeVerified(peer, proposal, r.view.Validators)
-	r.round.proposal, r.round.payloadHash, r.height.mayHaveLocks = message, header.Payload.GetHash(), true
+	r.round.proposal, r.round.payloadHash, r.height.mayHaveLocks = verified, header.Payload.GetHash(), true
 	r.relayProposal()
 	if r.height.commit == nil {
-		r.height.seenAt = r.getNow()
+		r.height.seenAt = r.getNow() - r.messageAge
 	}
 	r.round.proposedAt = max(r.getNow(), r.timer.pacer.tokenAt)
 	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
@@ -132,17 +136,18 @@ func (s *decisionState) getSignedProposal(message *ProposalMessage) types.Signed
 	}
 }
 
-func (r *roundRules) checkAttachedPolka(peer transport.PeerID, header *types.Header, certificate types.Certificate) bool {
+// resolveAttachedPolka returns a verified polka for header in the round of certificate, or nil. A known one spares the check.
+func (r *roundRules) resolveAttachedPolka(peer transport.PeerID, header *types.Header, certificate types.Certificate) *types.Certificate {
 	polka := types.SignedStatement{Statement: header.GetStatement(types.Prevote, certificate.Round), Aggregate: certificate.Aggregate}
 	if known := r.findPolka(polka.Round); known != nil && known.Statement == polka.Statement {
-		return true
+		return new(known.GetCertificate())
 	}
 	if polka.Round > r.round.number || !r.filter.verifyCertificate(peer, polka, r.view.Validators) {
-		return false
+		return nil
 	}
 	r.checkOwnSignature(polka)
 	r.addPolka(peer, polka)
-	return true
+	return &certificate
 }
 
 // tryPrevote implements rule 2.

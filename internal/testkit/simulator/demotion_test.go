@@ -2,13 +2,11 @@ package simulator
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -251,7 +249,6 @@ func TestValidatorThatGetsTheParentLateReportsNoHonestOmission(t *testing.T) {
 
 // The proposer gets two blocks from the future late and at once, and counts its interval from then.
 func TestHonestProposerKeepsItsTurnsAfterLateBlocksFromTheFuture(t *testing.T) {
-	var violation error
 	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
 		s.enterHeight(firstByzantineHeight - 1)
 		s.adversary.strategy.proposalRate = 0
@@ -268,9 +265,5 @@ func TestHonestProposerKeepsItsTurnsAfterLateBlocksFromTheFuture(t *testing.T) {
 		s.enterHeight(s.height + 1)
 		s.complainers = map[complaintKey]keySet{}
 		s.runFor(2 * time.Second)
-		if s.violation != nil && strings.Contains(s.violation.Error(), "a complaint against honest") {
-			violation, s.violation = s.violation, nil
-		}
 	})
-	knownissue.ExpectFailure(t, "late-future-blocks-demote-proposer", violation)
 }
