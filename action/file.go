@@ -29,7 +29,7 @@ func (c Changes) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (c *Changes) UnmarshalJSON(data []byte) error {
 	var objects []map[string]json.RawMessage
-	if err := json.Unmarshal(data, &objects); err != nil {
+	if err := types.DecodeJSON(data, &objects); err != nil {
 		return err
 	}
 	*c = make(Changes, len(objects))

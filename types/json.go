@@ -5,10 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"reflect"
 )
 
-// DecodeJSON decodes one JSON value into value. It refuses unknown fields and trailing data.
+// DecodeJSON decodes one JSON value into value. It refuses unknown fields, trailing data, and lists that would take more memory than
+// the length of data justifies.
 func DecodeJSON(data []byte, value any) error {
+	if err := checkDecodedSize(data, reflect.TypeOf(value)); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {

@@ -16,6 +16,8 @@ const (
 	maxLocatedDepth = 16
 )
 
+var closingDelimiters = map[json.Token]string{json.Delim('{'): "}", json.Delim('['): "]"}
+
 // DecodeJSONFile is DecodeJSON for a file that a person may have saved or edited. It skips a byte order
 // mark, and its error names the line. value must be a pointer.
 func DecodeJSONFile(data []byte, value any) error {
@@ -27,7 +29,7 @@ func DecodeJSONFile(data []byte, value any) error {
 	offset := len(data)
 	if syntaxError, isSyntax := errors.AsType[*json.SyntaxError](json.Unmarshal(data, new(json.RawMessage))); isSyntax {
 		offset = min(int(syntaxError.Offset), offset)
-	} else if len(data) > maxLocatedBytes {
+	} else if len(data) > maxLocatedBytes || errors.Is(err, errDecodedSize) {
 		return err
 	} else {
 		offset = findRefusedValue(data, reflect.TypeOf(value).Elem(), err)
@@ -44,19 +46,22 @@ func findRefusedValue(data []byte, valueType reflect.Type, cause error) int {
 		closers string
 	}
 	var prefixes []prefix
-	decoder, closers := json.NewDecoder(bytes.NewReader(data)), ""
+	// closers holds the delimiters that close the outermost maxLocatedDepth of the depth open values.
+	decoder, closers, depth := json.NewDecoder(bytes.NewReader(data)), "", 0
 	decoder.UseNumber()
 	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
 		switch token {
-		case json.Delim('{'):
-			closers = "}" + closers
-		case json.Delim('['):
-			closers = "]" + closers
+		case json.Delim('{'), json.Delim('['):
+			if depth++; depth <= maxLocatedDepth {
+				closers = closingDelimiters[token] + closers
+			}
 		case json.Delim('}'), json.Delim(']'):
-			closers = closers[1:]
+			if depth--; depth < maxLocatedDepth {
+				closers = closers[1:]
+			}
 		}
 		length := int(decoder.InputOffset())
-		if isMemberName := bytes.HasPrefix(bytes.TrimSpace(data[length:]), []byte(":")); !isMemberName && len(closers) <= maxLocatedDepth {
+		if isMemberName := bytes.HasPrefix(bytes.TrimLeft(data[length:], " \t\r\n"), []byte(":")); !isMemberName && depth <= maxLocatedDepth {
 			prefixes = append(prefixes, prefix{length, closers})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -41,5 +42,20 @@ func TestErrorOfAGenesisFileNamesItsLine(t *testing.T) {
 		if _, err := types.DecodeGenesis([]byte(damaged)); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("line %d: ", 1+strings.Count(text, "\n"))) {
 			t.Errorf("got error %v, expected the last line", err)
 		}
+	}
+}
+
+// With a cost of tokens times trailing spaces, this file takes minutes.
+func TestTrailingSpacesDoNotDelayTheErrorOfAFile(t *testing.T) {
+	text := `{"x":[` + strings.Repeat("0,", 100_000) + "0]}" + strings.Repeat(" ", 2_000_000)
+	result := make(chan error, 1)
+	go func() { result <- types.DecodeJSONFile([]byte(text), new(types.Genesis)) }()
+	select {
+	case err := <-result:
+		if expected := `line 1: json: unknown field "x"`; err == nil || err.Error() != expected {
+			t.Errorf("got error %v, expected %q", err, expected)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("the file has no result after 30 s")
 	}
 }

@@ -2,9 +2,7 @@ package verify
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -96,18 +94,12 @@ func DecodeAnchor(data []byte, scheme types.Scheme) (*Anchor, error) {
 // checkGenesisMembers refuses data, the text of genesis, unless every JSON parser reads the same values from it. Only
 // auditors may be null or absent.
 func checkGenesisMembers(data []byte, genesis *types.Genesis) error {
-	var values [2]any
-	for index, text := range [][]byte{data, EncodeFile(genesis)} {
-		value, err := parseJSONValue(newNumberDecoder(text), "auditors")
-		if err != nil {
-			return fmt.Errorf("decode genesis: %w", err)
-		}
-		if values[index] = value; len(genesis.Auditors) == 0 {
-			delete(value.(map[any]any), "auditors")
-		}
+	var ignoredNames []string
+	if len(genesis.Auditors) == 0 {
+		ignoredNames = []string{"auditors"}
 	}
-	if !reflect.DeepEqual(values[0], values[1]) {
-		return errors.New("decode genesis: a member is missing, misspelled or not in canonical form")
+	if err := checkSameJSONValue(data, EncodeFile(genesis), ignoredNames...); err != nil {
+		return fmt.Errorf("decode genesis: %w", err)
 	}
 	return nil
 }

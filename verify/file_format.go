@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 	"slices"
 	"unicode/utf8"
 
@@ -25,8 +24,6 @@ const (
 	firstFileVersion     = 1
 	MaxFileBytes         = 64 << 20
 )
-
-var errNull = errors.New("a value is null")
 
 // Kind says what a file holds.
 type Kind string
@@ -120,59 +117,13 @@ func decodeCanonicalJSON(data []byte, value any) error {
 	if isSameTextWithoutNull(data, encoded) {
 		return nil
 	}
-	actual, actualErr := parseJSONValue(newNumberDecoder(data))
-	expected, expectedErr := parseJSONValue(newNumberDecoder(encoded))
-	if actualErr != nil {
-		return actualErr
-	}
-	if expectedErr != nil || !reflect.DeepEqual(actual, expected) {
-		return errors.New("a member is missing, misspelled or not in canonical form")
-	}
-	return nil
+	return checkSameJSONValue(data, encoded)
 }
 
-// isSameTextWithoutNull accepts a file as EncodeFile wrote it, in a fraction of the time that parseJSONValue takes.
+// isSameTextWithoutNull accepts a file as EncodeFile wrote it, in a fraction of the time that checkSameJSONValue takes.
 func isSameTextWithoutNull(data, encoded []byte) bool {
 	var compacted bytes.Buffer
 	return json.Compact(&compacted, data) == nil && bytes.Equal(compacted.Bytes(), encoded) && !bytes.Contains(encoded, []byte("null"))
-}
-
-func newNumberDecoder(data []byte) *json.Decoder {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	return decoder
-}
-
-// parseJSONValue reads one well-formed value. An object or array becomes a map from its opening
-// delimiter and its member names or element numbers. It refuses repeated members, and null except in the
-// members nullable of the outermost object.
-func parseJSONValue(decoder *json.Decoder, nullable ...any) (any, error) {
-	token, err := decoder.Token()
-	switch {
-	case err != nil:
-		return nil, err
-	case token == nil:
-		return nil, errNull
-	case token != json.Delim('[') && token != json.Delim('{'):
-		return token, nil
-	}
-	members := map[any]any{token: nil}
-	for decoder.More() {
-		var key any = len(members)
-		if token == json.Delim('{') {
-			if key, err = decoder.Token(); err != nil {
-				return nil, err
-			}
-		}
-		if _, isRepeated := members[key]; isRepeated {
-			return nil, fmt.Errorf("member %.40q is repeated", key)
-		}
-		if members[key], err = parseJSONValue(decoder); err != nil && (err != errNull || !slices.Contains(nullable, key)) { //nolint:errorlint // A nested null is wrapped.
-			return nil, fmt.Errorf("%.40v: %w", key, err)
-		}
-	}
-	_, err = decoder.Token()
-	return members, err
 }
 
 // ReadFile reads a file of at most MaxFileBytes, and one byte more of a longer one, which decoding refuses.

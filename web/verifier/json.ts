@@ -4,6 +4,11 @@ import { ProofError, requireValid } from "./errors.js";
 
 export const MAX_FILE_BYTES = 64 << 20;
 const MAX_DEPTH = 16;
+// A value takes about 50 bytes of memory, and a container four times that. A file may have one value for each
+// BYTES_PER_VALUE of its length, plus VALUE_ALLOWANCE.
+const BYTES_PER_VALUE = 8;
+const VALUE_ALLOWANCE = 1 << 16;
+const CONTAINER_VALUE_COUNT = 4;
 
 /** A number with its source text. */
 export class JsonNumber {
@@ -27,7 +32,10 @@ export function parseJson(file: Uint8Array): Json {
   const root: Json[] = [];
   const containers: (Json[] | Map<string, Json>)[] = [];
   let memberName = "";
+  let remainingValueCount = file.length / BYTES_PER_VALUE + VALUE_ALLOWANCE;
   const addValue = (value: Json): void => {
+    remainingValueCount -= Array.isArray(value) || value instanceof Map ? CONTAINER_VALUE_COUNT : 1;
+    requireValid(remainingValueCount >= 0, "lists have more elements than a file of this size can hold");
     const container = containers.at(-1) ?? root;
     if (Array.isArray(container)) {
       container.push(value);
