@@ -48,17 +48,30 @@ func (h *head) getDeadlineFinder() ledger.DeadlineFinder {
 	return ledger.DeadlineFinder{View: h.view, Directory: h.directory, Instructions: h.instructions}
 }
 
-// FindOpenDeadline returns a lower bound on the deadlines of what the checked block settles or enacts, or 0 if there is none. It spares a
-// vote the wait for Finish, unless a queued instruction is overdue at wallTime. Then it counts only those that the block does settle.
+// FindOpenDeadline returns a lower bound on the deadlines of what the checked block settles or enacts, and on the expiries of the mandates that it
+// charges, or 0 if there is none. It spares a vote the wait for Finish, unless a queued instruction or a mandate is overdue at wallTime. Then it
+// counts only those that the block does settle or charge.
 func (e *Execution) FindOpenDeadline(block *types.Block, wallTime types.Time) types.Time {
-	view := e.parent.view
-	e.mutex.Lock()
-	deadline := e.instructions.FindDeadlineAfter(ledger.GetHorizon(view, block.Header.Payload.Time))
-	e.mutex.Unlock()
+	view, deadline := e.parent.view, e.findClosingDeadline(block.Header.Payload.Time)
 	if deadline != 0 && deadline+types.Time(view.Parameters.MaxClockDriftMs) < wallTime {
 		if result, err := e.Finish(block); err == nil {
 			deadline = result.update.SettledDeadline
 		}
 	}
 	return ledger.GetEarlierDeadline(deadline, e.parent.getDeadlineFinder().FindSlicesDeadline(block.Slices))
+}
+
+// findClosingDeadline returns a lower bound on ledger.Update.SettledDeadline for a block with blockTime, or 0 if that is 0.
+func (e *Execution) findClosingDeadline(blockTime types.Time) types.Time {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	deadline := e.instructions.FindDeadlineAfter(ledger.GetHorizon(e.parent.view, blockTime))
+	switch {
+	case deadline == 0:
+		return 0
+	case e.batches == nil: // Finish has run, and changes no expiry.
+		return ledger.GetEarlierDeadline(deadline, e.update.Directory.FindMandateExpiryAfter(blockTime))
+	default:
+		return ledger.GetEarlierDeadline(deadline, e.batches.FindMandateExpiryAfter(blockTime))
+	}
 }

@@ -167,7 +167,7 @@ type Update struct {
 	Directory *Directory
 	// Instructions are those after the block.
 	Instructions *InstructionSet
-	// SettledDeadline is the earliest deadline of the instructions that the closing step has settled, or 0.
+	// SettledDeadline is the earliest deadline of the instructions that the closing step has settled, or expiry of the mandates that it has charged, or 0.
 	SettledDeadline types.Time
 
 	ledger           *Ledger

@@ -74,6 +74,7 @@ func (e *Execution) chargeMandate(owner, house types.FirmID, account types.Accou
 	index, _ := firm.findMandate(house, account)
 	mandate := &firm.Mandates[index]
 	mandate.day, mandate.dailySum = e.getDay(), mandate.getSumOfDay(e.getDay())+amount
+	e.settledDeadline = GetEarlierDeadline(e.settledDeadline, mandate.Expiry)
 }
 
 func (e *actionExecution) grantMandate(grant *action.GrantMandate) *Refusal {
