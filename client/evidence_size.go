@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,15 +40,15 @@ func (c *Client) replaceOversizedRequests(ctx context.Context, requests []*zuvar
 // reduceProofFiles returns the evidence between files, and each file or, if it is too large, its evidence against the chain.
 func (c *Client) reduceProofFiles(ctx context.Context, files []string) (reduced []string, err error) {
 	var earlier []*verify.Branch
+	var oversizeErr error
+	// The files may share thousands of epoch proofs.
+	anchor := c.chain.lightClient.GetAnchor().WithCachingScheme()
 	addEvidence := func(first, second *verify.Branch) {
-		if evidence, _ := verify.CompareBranches(first, second); evidence != nil {
-			if text := evidence.Encode(); len(text) <= maxEvidenceRequestBytes {
-				reduced = append(reduced, string(text))
-			}
-		}
+		texts, err := encodeEvidenceForNodes(anchor, first, second)
+		reduced, oversizeErr = append(reduced, texts...), cmp.Or(oversizeErr, err)
 	}
 	for index, text := range files {
-		branches, err := c.verifyBranches([]byte(text))
+		branches, err := verifyBranches(anchor, []byte(text))
 		if err != nil {
 			return nil, fmt.Errorf("file %d: %w", index+1, err)
 		}
@@ -74,11 +76,44 @@ func (c *Client) reduceProofFiles(ctx context.Context, files []string) (reduced 
 			return nil, fmt.Errorf("file %d has %d bytes, which exceeds the limit of a request, and it contradicts no block up to the chain's tip", index+1, len(text))
 		}
 	}
-	return reduced, nil
+	return reduced, oversizeErr
+}
+
+// encodeEvidenceForNodes returns the strongest evidence between two branches and, because either may be the chain's, the strongest
+// under the validator sets of each, which a block can commit. It fails if there is evidence, and none fits a request.
+func encodeEvidenceForNodes(anchor *verify.Anchor, first, second *verify.Branch) (texts []string, err error) {
+	strongest, verdict := verify.CompareBranches(first, second)
+	if strongest == nil {
+		return nil, nil
+	}
+	files := []*verify.EvidenceFile{strongest}
+	for _, branch := range []*verify.Branch{first, second} {
+		if !branch.HasValidatorsOf(strongest) {
+			if file, _ := verify.CompareBranchesWhere(first, second, branch.HasValidatorsOf); file != nil {
+				files = append(files, file)
+			}
+		}
+	}
+	for _, file := range files {
+		text := string(file.Encode())
+		if len(text) > maxEvidenceRequestBytes {
+			if file = file.TrimEpochProofs(); len(file.Check(anchor).Culprits) > 0 {
+				text = string(file.Encode())
+			}
+		}
+		if len(text) <= maxEvidenceRequestBytes && !slices.Contains(texts, text) {
+			texts = append(texts, text)
+		}
+	}
+	if len(texts) == 0 {
+		return nil, fmt.Errorf("the files prove a fork (%s at height %d, %d validators named), but its evidence exceeds the %d bytes of a request; zuvaro verify prints it",
+			verdict.Class, verdict.Height, len(verdict.Culprits), maxEvidenceRequestBytes)
+	}
+	return texts, nil
 }
 
 // verifyBranches returns the branch of a proof, or those of the epoch proofs of an evidence file.
-func (c *Client) verifyBranches(data []byte) (branches []*verify.Branch, err error) {
+func verifyBranches(anchor *verify.Anchor, data []byte) (branches []*verify.Branch, err error) {
 	var files []verify.BranchFile
 	if evidence, evidenceErr := verify.DecodeEvidenceFile(data); evidenceErr == nil {
 		for _, side := range []*verify.EvidenceSide{&evidence.First, &evidence.Second} {
@@ -94,7 +129,7 @@ func (c *Client) verifyBranches(data []byte) (branches []*verify.Branch, err err
 		files = append(files, file)
 	}
 	for _, file := range files {
-		branch, err := file.VerifyBranch(c.chain.lightClient.GetAnchor())
+		branch, err := file.VerifyBranch(anchor)
 		if err != nil {
 			return nil, err
 		}

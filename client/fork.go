@@ -153,7 +153,7 @@ func (c *Client) stopAtFork(first, second *provenBlock) error {
 		}
 		c.fork.Store(fork)
 		c.stop(fork)
-		c.reportFork(fork.Evidence, first, second)
+		c.reportFork(first, second)
 	})
 	return context.Cause(c.lifetime)
 }
@@ -188,14 +188,15 @@ func saveEvidence(directory string, fork *ForkError) (string, error) {
 
 // reportFork sends every node the evidence and then both commit proofs, each in a request of its own, because a forged
 // proof can exceed the limit of a request. A node that does not answer gets the evidence by gossip from the others.
-func (c *Client) reportFork(evidence []byte, blocks ...*provenBlock) {
+func (c *Client) reportFork(first, second *provenBlock) {
 	ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
 	defer cancel()
 	var files []string
-	if evidence != nil {
-		files = append(files, string(evidence))
+	firstBranch, firstErr := first.getBranch()
+	if secondBranch, secondErr := second.getBranch(); firstErr == nil && secondErr == nil {
+		files, _ = encodeEvidenceForNodes(first.lightClient.GetAnchor(), firstBranch, secondBranch) // The ForkError has evidence of any size.
 	}
-	for _, block := range blocks {
+	for _, block := range []*provenBlock{first, second} {
 		files = append(files, string(block.lightClient.NewCommitFile(&block.CommitProof).Encode()))
 	}
 	var reports sync.WaitGroup

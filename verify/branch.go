@@ -91,17 +91,18 @@ func (b *Branch) GetCertificates() []types.EvidenceStatement {
 	var certificates []types.EvidenceStatement
 	for _, statements := range [][]*verifiedStatement{b.cutoffs, b.finals} {
 		for _, statement := range statements {
-			certificates = append(certificates, b.newSide(statement).Statement)
+			certificates = append(certificates, statement.getEvidenceStatement())
 		}
 	}
 	return certificates
 }
 
 func (b *Branch) newSide(statement *verifiedStatement) EvidenceSide {
-	return EvidenceSide{
-		EpochProofs: b.client.GetEpochProofsTo(statement.Height),
-		Statement:   types.EvidenceStatement{SignedStatement: statement.SignedStatement, ValidatorsHash: statement.validators.hash},
-	}
+	return EvidenceSide{EpochProofs: b.client.GetEpochProofsTo(statement.Height), Statement: statement.getEvidenceStatement()}
+}
+
+func (s *verifiedStatement) getEvidenceStatement() types.EvidenceStatement {
+	return types.EvidenceStatement{SignedStatement: s.SignedStatement, ValidatorsHash: s.validators.hash}
 }
 
 // BranchFile is a file that proves one block: a *ProofFile or an *AccountFile.
@@ -140,7 +141,7 @@ func CompareProofs(anchor *Anchor, firstFile, secondFile BranchFile) (*EvidenceF
 		}
 	}
 	first, second := &proofs[0], &proofs[1]
-	file, verdict := compareBranchesOfAnchor(anchor, first.Branch, second.Branch)
+	file, verdict := compareBranchesOfAnchor(anchor, first.Branch, second.Branch, nil)
 	compareOutcomes(anchor, first, second, &verdict)
 	verdict.Basis = anchor.getBasis(anchor.isInHistory(first.Branch) && anchor.isInHistory(second.Branch))
 	return file, verdict
@@ -149,12 +150,25 @@ func CompareProofs(anchor *Anchor, firstFile, secondFile BranchFile) (*EvidenceF
 // CompareBranches is CompareProofs for the certificates of two verified branches of one anchor. It compares each cutoff
 // commit with the other branch's for that epoch, and each block's certificates with the whole other branch.
 func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
-	return compareBranchesOfAnchor(first.client.anchor, first, second)
+	return compareBranchesOfAnchor(first.client.anchor, first, second, nil)
 }
 
-func compareBranchesOfAnchor(anchor *Anchor, first, second *Branch) (*EvidenceFile, Verdict) {
+// CompareBranchesWhere is CompareBranches among the pairs for which isEligible holds. That gets each file without its envelope.
+func CompareBranchesWhere(first, second *Branch, isEligible func(*EvidenceFile) bool) (*EvidenceFile, Verdict) {
+	return compareBranchesOfAnchor(first.client.anchor, first, second, isEligible)
+}
+
+// HasValidatorsOf reports whether the branch derives the validator sets of both statements of file. If the branch is the chain's,
+// a block can commit only such evidence.
+func (b *Branch) HasValidatorsOf(file *EvidenceFile) bool {
+	_, hasFirst := b.client.FindValidators(file.First.Statement.ValidatorsHash)
+	_, hasSecond := b.client.FindValidators(file.Second.Statement.ValidatorsHash)
+	return hasFirst && hasSecond
+}
+
+func compareBranchesOfAnchor(anchor *Anchor, first, second *Branch, isEligible func(*EvidenceFile) bool) (*EvidenceFile, Verdict) {
 	cutoffPairs := pairCutoffs(first.cutoffs, second.cutoffs)
-	search := strongestSearch{length: anchor.GetEpochLength(), lastCommonHeight: findLastCommonHeight(cutoffPairs, anchor.GetEpochLength())}
+	search := strongestSearch{length: anchor.GetEpochLength(), lastCommonHeight: findLastCommonHeight(cutoffPairs, anchor.GetEpochLength()), isEligible: isEligible}
 	for _, pair := range cutoffPairs {
 		search.considerPair(first, pair[0], second, pair[1])
 	}
@@ -209,8 +223,10 @@ func findLastCommonHeight(cutoffPairs [][2]*verifiedStatement, length types.Epoc
 type strongestSearch struct {
 	length           types.EpochLength
 	lastCommonHeight types.Height
-	best             judgment
-	file             *EvidenceFile
+	// isEligible may be nil.
+	isEligible func(*EvidenceFile) bool
+	best       judgment
+	file       *EvidenceFile
 }
 
 func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedStatement, higherBranch *Branch, higher *verifiedStatement) {
@@ -221,11 +237,14 @@ func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedState
 	if pair.result == NoConflict || (s.file != nil && compareStrength(pair, s.best, s.lastCommonHeight) <= 0) {
 		return
 	}
-	s.best, s.file = pair, &EvidenceFile{First: lowerBranch.newSide(lower), Second: higherBranch.newSide(higher)}
+	file := &EvidenceFile{First: lowerBranch.newSide(lower), Second: higherBranch.newSide(higher)}
 	if pair.isHandoverDenied {
-		s.file.FirstContext, s.file.SecondContext = lower.context, higher.context
+		file.FirstContext, file.SecondContext = lower.context, higher.context
 	} else if pair.conflict.Class == types.BrokenParentLink {
-		s.file.SecondContext = higher.context
+		file.SecondContext = higher.context
+	}
+	if s.isEligible == nil || s.isEligible(file) {
+		s.best, s.file = pair, file
 	}
 }
 

@@ -78,6 +78,21 @@ func (f *EvidenceFile) GetEvidence() types.Evidence {
 	return evidence
 }
 
+// TrimEpochProofs returns the file without the epoch proofs that follow the last change of each side's validator set. It names the same
+// culprits, but may no longer show that the statements are certificates of their epochs, and so a fork.
+func (f *EvidenceFile) TrimEpochProofs() *EvidenceFile {
+	trimmed := *f
+	for _, side := range []*EvidenceSide{&trimmed.First, &trimmed.Second} {
+		count := len(side.EpochProofs)
+		for count > 0 && side.EpochProofs[count-1].Header.Context.NextValidatorsHash == side.EpochProofs[count-1].Header.Context.ValidatorsHash {
+			count--
+		}
+		side.EpochProofs = side.EpochProofs[:count]
+	}
+	trimmed.Version = trimmed.GetRequiredVersion()
+	return &trimmed
+}
+
 // Check verifies the whole file from anchor and applies the naming rules.
 func (f *EvidenceFile) Check(anchor *Anchor) Verdict {
 	pair, err := f.judgeStatements(anchor)

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// futureAllowance bounds, for each signer, the verified statements beyond the next height. A
-	// validator that is cut off for 30 heights meets about 120 from each signer.
-	futureAllowance = 256
 	// maxSurplusStatements bounds, for each signer, the verified statements beyond its allowances that stay in memory.
 	maxSurplusStatements = 16
 	// maxCachedHeights bounds the committed heights in memory that hold no unverified observation.
@@ -34,8 +31,7 @@ type Decision struct {
 type signerTimeline struct {
 	// latest is the verified observation with the greatest height that is not beyond the next one.
 	latest *Observation
-	// future holds the verified observations beyond the next height.
-	future []*Observation
+	future futureStatements
 	// surplus holds the latest verified observations for which there was no room, at any height.
 	surplus []*Observation
 	// foreignTimes holds the latest verified observations whose parent time is not that of their committed height.
@@ -150,7 +146,7 @@ func (d *Detector) FindConflicts(observation *Observation) []*Observation {
 	for index := range observation.Signers.GetIndexes() {
 		if timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]; timeline != nil {
 			compare(timeline.latest)
-			for _, others := range [...][]*Observation{timeline.future, timeline.surplus, timeline.foreignTimes} {
+			for _, others := range [...][]*Observation{timeline.future[0], timeline.future[1], timeline.surplus, timeline.foreignTimes} {
 				for _, other := range others {
 					compare(other)
 				}
@@ -178,13 +174,13 @@ func (d *Detector) HasRoom(observation *Observation) bool {
 	if !d.IsFuture(observation.Height) {
 		return record.hasRoomForCertificate(observation) || len(record.getUsefulSigners(observation)) > 0
 	}
-	signers := record.getUsefulSigners(observation)
+	signers, kind := record.getUsefulSigners(observation), getFutureKind(observation)
 	if record.hasRoomForCertificate(observation) {
 		signers = slices.Collect(observation.Signers.GetIndexes())
 	}
-	return slices.ContainsFunc(signers, func(index int) bool {
+	return observation.IsRestored || slices.ContainsFunc(signers, func(index int) bool {
 		timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]
-		return timeline == nil || len(timeline.future) < futureAllowance
+		return timeline == nil || timeline.future.hasRoom(kind, observation.Height, d.nextHeight)
 	})
 }
 
@@ -248,12 +244,13 @@ func (d *Detector) Insert(observation *Observation) {
 }
 
 func (d *Detector) indexSigners(observation *Observation) {
+	kind := getFutureKind(observation)
 	for index := range observation.Signers.GetIndexes() {
 		switch timeline := d.getTimeline(observation, index); {
 		case !d.IsFuture(observation.Height):
 			timeline.raiseLatest(observation)
-		case len(timeline.future) < futureAllowance:
-			timeline.future = append(timeline.future, observation)
+		case observation.IsRestored || timeline.future.hasRoom(kind, observation.Height, d.nextHeight):
+			timeline.future[kind] = append(timeline.future[kind], observation)
 		}
 	}
 }
@@ -375,7 +372,7 @@ func (d *Detector) Advance(nextHeight types.Height) []*Observation {
 	for _, observation := range released {
 		for index := range observation.Signers.GetIndexes() {
 			timeline := d.getTimeline(observation, index)
-			timeline.future = slices.DeleteFunc(timeline.future, func(other *Observation) bool { return other == observation })
+			timeline.future.removeMatching(func(other *Observation) bool { return other == observation })
 			timeline.raiseLatest(observation)
 		}
 	}
@@ -434,11 +431,11 @@ func (d *Detector) TakeDivergent(height types.Height) []*Observation {
 	return divergent
 }
 
-// ResetForwards makes the observations of height count as not forwarded. A load takes the stored ones as forwarded, which
-// they are not if the decision of the height was unknown.
-func (d *Detector) ResetForwards(height types.Height) {
+// ResetForwards makes the observations of height count as forwarded only if isForwarded says so. A load takes the stored ones as
+// forwarded, which they are not if the decision of the height was unknown, or if the node stopped first.
+func (d *Detector) ResetForwards(height types.Height, isForwarded func(*types.EvidenceStatement) bool) {
 	for _, observation := range d.findRecord(height).appendVerified(nil) {
-		observation.isForwarded = false
+		observation.isForwarded = isForwarded(&observation.EvidenceStatement)
 	}
 }
 
@@ -479,12 +476,12 @@ func (d *Detector) RemoveExpired(section *Section) (hasChanged bool) {
 		}
 	}
 	maps.DeleteFunc(d.timelines, func(_ crypto.BLSPublicKey, timeline *signerTimeline) bool {
-		timeline.future, timeline.surplus = slices.DeleteFunc(timeline.future, isExpired), slices.DeleteFunc(timeline.surplus, isExpired)
-		timeline.foreignTimes = slices.DeleteFunc(timeline.foreignTimes, isExpired)
+		timeline.future.removeMatching(isExpired)
+		timeline.surplus, timeline.foreignTimes = slices.DeleteFunc(timeline.surplus, isExpired), slices.DeleteFunc(timeline.foreignTimes, isExpired)
 		if timeline.latest != nil && isExpired(timeline.latest) {
 			timeline.latest = nil
 		}
-		return timeline.latest == nil && len(timeline.future)+len(timeline.surplus)+len(timeline.foreignTimes) == 0
+		return timeline.latest == nil && len(timeline.future[0])+len(timeline.future[1])+len(timeline.surplus)+len(timeline.foreignTimes) == 0
 	})
 	return hasChanged
 }

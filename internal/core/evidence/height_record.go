@@ -31,6 +31,8 @@ type Observation struct {
 	IsVerified   bool
 	// IsRelayed is set if another node forwarded the observation, so that this one need not.
 	IsRelayed bool
+	// IsRestored marks a verified observation that was stored before a restart. It has room, in whichever order it returns.
+	IsRestored bool
 	// IsUrgent is set by the caller once it has scheduled an unverified observation ahead of others.
 	IsUrgent bool
 	// IsDormant marks an unverified observation that agrees with a certificate. It is kept as it is,

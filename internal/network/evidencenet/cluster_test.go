@@ -57,12 +57,23 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T, validatorCount int, parameters types.Parameters, faulty ...int) *testCluster {
+	return newTestClusterWithPowers(t, slices.Repeat([]types.Power{1}, validatorCount), validatorCount, parameters, faulty...)
+}
+
+// newTestClusterWithPowers runs the first runningCount validators. The others have links, and send nothing.
+func newTestClusterWithPowers(t *testing.T, powers []types.Power, runningCount int, parameters types.Parameters, faulty ...int) *testCluster {
 	scheduler := simnet.NewScheduler(1)
 	c := &testCluster{
-		t: t, chain: modelchain.New(slices.Repeat([]types.Power{1}, validatorCount), validatorCount, parameters), faulty: faulty,
+		t: t, chain: modelchain.New(powers, min(len(powers), max(runningCount, 40)), parameters), faulty: faulty,
 		scheduler: scheduler, network: scheduler.NewNetwork(), commitHeights: map[types.Offense]types.Height{},
 	}
-	for index := range validatorCount {
+	for index := runningCount; index < len(powers); index++ {
+		silent := c.network.Attach(scheduler.NewProcess(), getPeer(index))
+		for channel := range transport.Evidence + 1 {
+			silent.Handlers[channel] = func(transport.PeerID, []byte) {}
+		}
+	}
+	for index := range runningCount {
 		c.nodes = append(c.nodes, &testNode{disk: crashfs.New()})
 		if err := replica.CreateSignerRecord(c.nodes[index].disk, "data", store.Options{LogID: 1}); err != nil {
 			t.Fatal(err)

@@ -52,7 +52,7 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 		s.removeExpired(section)
 		s.reportDiskError("sync evidence logs", errors.Join(s.syncStatements(), s.committed.sync(), s.pending.sync(), s.forks.save()))
 	}
-	s.checkCatchUp(section.GetView(), header.Payload.Time)
+	s.checkCatchUp(section.GetView(), header)
 	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
 	s.updateGauges()
 	s.runScheduler()
@@ -72,7 +72,7 @@ func (s *Service) removeExpired(section *evidence.Section) {
 		s.reportDiskError("compact pending evidence", s.pending.compact())
 	}
 	s.committed.removeExpired(section.GetFirstUnexpiredHeight())
-	s.forwarder.removeExpired()
+	s.forwarder.removeExpired(section)
 	s.scheduler.removeIdleSources()
 	s.floods.removeExpired(s.config.Loop.GetMonotonicTime())
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -133,31 +132,6 @@ func (e *environment) sendMessage(message *Message, peers ...transport.PeerID) i
 		}
 	}
 	return len(payload)
-}
-
-// choosePeers returns up to count random connected validators and configured peers.
-func (e *environment) choosePeers(view *schedule.View, count int) []transport.PeerID {
-	return e.drawPeers(e.listCandidatePeers(view), count)
-}
-
-func (e *environment) listCandidatePeers(view *schedule.View) []transport.PeerID {
-	candidates := slices.Clone(e.config.Peers)
-	for index := range view.Validators.GetCount() {
-		candidates = append(candidates, view.Validators.GetValidator(index).NodeKey)
-	}
-	return candidates
-}
-
-// drawPeers returns up to count of candidates that are connected. It reorders candidates.
-func (e *environment) drawPeers(candidates []transport.PeerID, count int) (peers []transport.PeerID) {
-	for len(candidates) > 0 && len(peers) < count {
-		index := e.random.IntN(len(candidates))
-		if peer := candidates[index]; peer != e.config.Self && e.config.Network.IsConnected(peer) {
-			peers = append(peers, peer)
-		}
-		candidates[index], candidates = candidates[len(candidates)-1], candidates[:len(candidates)-1]
-	}
-	return peers
 }
 
 // reportDamage logs and counts stored bytes that had been synced and are now invalid.

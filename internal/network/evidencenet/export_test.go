@@ -1,6 +1,9 @@
 package evidencenet
 
-import "github.com/zuvaro-exchange-union/zuvaro/verify"
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
 
 // The blocking calls cannot wait under a simulated scheduler, so tests use their parts.
 
@@ -37,6 +40,21 @@ func (s *Service) ExportCaseNow(found Case) (*verify.EvidenceFile, error) {
 func (s *Service) CountUncomparedVotes() (count int) {
 	for _, open := range s.submissions.open {
 		count += open.source.uncompared.getLength()
+	}
+	return count
+}
+
+// CompactPendingLog rewrites the pending log, as its growth would.
+func (s *Service) CompactPendingLog() {
+	s.reportDiskError("compact pending evidence", s.pending.compact())
+}
+
+// CountFutureStatements returns the number of stored statements beyond the next height that have at least firstHeight.
+func (s *Service) CountFutureStatements(firstHeight types.Height) (count int) {
+	for _, observation := range s.detector.ListFuture() {
+		if observation.Height >= firstHeight {
+			count++
+		}
 	}
 	return count
 }

@@ -1,6 +1,7 @@
 package evidencenet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,8 +14,9 @@ const (
 	// maxUnknownSets bounds the validator sets that one list of epoch proofs makes the node derive beyond those of its
 	// own chain. Each can take megabytes, for a few kilobytes of input.
 	maxUnknownSets = 8
-	// maxArchivedHeights bounds the pruned heights that the votes of one submission make the node read from its archive.
-	maxArchivedHeights = 64
+	// maxUnknownProofs bounds the epoch proofs of one list that the node verifies beyond its own. An honest list skips the
+	// epochs in which the set has not changed.
+	maxUnknownProofs = 64
 )
 
 // fileComparison compares the proof files of one submission with each other and with the node's chain. It runs off the loop.
@@ -22,9 +24,19 @@ type fileComparison struct {
 	*Service
 	section  *evidence.Section
 	open     *openSubmission
-	branches []*verify.Branch
+	branches []*submittedBranch
 	// submittedCount is the number of the first proofs, which the files hold by themselves. Those against the own chain follow.
 	submittedCount int
+}
+
+// submittedBranch is a verified branch of a submission.
+type submittedBranch struct {
+	*verify.Branch
+	// isFork says that it conflicts with another branch, and isConclusive that this evidence names over a third of a set of the chain.
+	isFork, isConclusive bool
+	// file is nil for a branch of cutoffs.
+	file       *provenBlockFile
+	fileNumber int
 }
 
 // CompareCommit compares an unverified commit, which a peer has served, with the node's chain as a submitted proof is.
@@ -38,7 +50,7 @@ func (s *Service) CompareCommit(commit *verify.CommitProof) {
 			}
 			if branch, err := s.config.LightClient.NewBranch(&commit.Header.Context, commit.Header.GetCommit(commit.Commit)); err == nil {
 				// A peer gets no answer, so a height that the node lacks is no error.
-				_, _ = (&fileComparison{Service: s, section: s.getSection(), open: open}).compareWithOwnChain(branch)
+				_, _ = (&fileComparison{Service: s, section: s.getSection(), open: open}).compareWithOwnChain(branch, true)
 				certificates := branch.GetCertificates()
 				open.certificates = certificates[len(certificates)-1:]
 			}
@@ -50,9 +62,30 @@ func (s *Service) CompareCommit(commit *verify.CommitProof) {
 	})
 }
 
-// compareFile adds to the submission the evidence and the certificates of a proof or evidence file. It fails
-// with ErrNotCompared if the file shows no fork, and the node can neither compare all of it nor keep it.
-func (c *fileComparison) compareFile(data []byte) error {
+// compareFiles adds to the submission the evidence and the certificates of proof and evidence files. It compares the files with each other
+// first, so that a fork which they prove by themselves waits for no archive.
+func (c *fileComparison) compareFiles(files [][]byte) {
+	for index, data := range files {
+		c.open.recordFileError(index+1, c.addFile(index+1, data))
+	}
+	for _, branch := range c.branches {
+		if branch.file != nil {
+			c.open.recordFileError(branch.fileNumber, c.compareProvenBlock(branch))
+		}
+	}
+}
+
+func (o *openSubmission) recordFileError(fileNumber int, err error) {
+	if errors.Is(err, ErrNotCompared) {
+		o.refuseItems(1, fmt.Errorf("file %d: %w", fileNumber, err))
+	} else if err != nil {
+		o.invalidErr = fmt.Errorf("%w: file %d: %w", ErrInvalidSubmission, fileNumber, err)
+	}
+}
+
+// addFile verifies a file, and compares it with the earlier ones. It fails with ErrNotCompared if the file shows no
+// fork, and the node can neither compare all of it nor keep it.
+func (c *fileComparison) addFile(fileNumber int, data []byte) error {
 	if envelope, err := verify.DecodeEnvelope(data); err == nil && envelope.Kind == verify.EvidenceKind {
 		file, err := verify.DecodeEvidenceFile(data)
 		if err != nil {
@@ -65,7 +98,7 @@ func (c *fileComparison) compareFile(data []byte) error {
 		return err
 	}
 	if count := c.countFollowedProofs(file.EpochProofs); count < len(file.EpochProofs) {
-		return c.compareExcessiveProofs(file.Envelope, file.EpochProofs[:count])
+		return c.compareExcessiveProofs(file.Envelope, file.EpochProofs[:count], file.certificates...)
 	}
 	branch, err := file.VerifyBranch(c.anchor)
 	if err != nil {
@@ -74,13 +107,19 @@ func (c *fileComparison) compareFile(data []byte) error {
 		}
 		return err
 	}
-	isFork, err := c.addBranch(branch)
+	c.addBranch(&submittedBranch{Branch: branch, file: file, fileNumber: fileNumber})
+	return nil
+}
+
+// compareProvenBlock compares the branch of a file with the node's chain. It fails as addFile does.
+func (c *fileComparison) compareProvenBlock(branch *submittedBranch) error {
+	isForeign, err := c.compareWithOwnChain(branch.Branch, !branch.isConclusive)
 	if certificates := branch.GetCertificates(); err == nil {
-		err = c.checkSetIsFixed(file.EpochProofs, &certificates[len(certificates)-1])
+		err = c.checkSetIsFixed(branch.file.EpochProofs, &certificates[len(certificates)-1])
 	}
 	if err == nil {
 		c.countDeferred(c.open, c.section, branch.GetHeight())
-	} else if !isFork {
+	} else if !isForeign && !branch.isFork {
 		return err
 	}
 	return nil
@@ -110,7 +149,7 @@ func (c *fileComparison) compareEvidenceFile(file *verify.EvidenceFile) error {
 	sides := []*verify.EvidenceSide{&file.First, &file.Second}
 	for _, side := range sides {
 		if count := c.countFollowedProofs(side.EpochProofs); count < len(side.EpochProofs) {
-			return c.compareExcessiveProofs(file.Envelope, side.EpochProofs[:count])
+			return c.compareExcessiveProofs(file.Envelope, side.EpochProofs[:count], file.First.Statement.SignedStatement, file.Second.Statement.SignedStatement)
 		}
 	}
 	verdict := file.Check(c.anchor)
@@ -164,27 +203,33 @@ func (c *fileComparison) isUnknownProof(proof *types.EpochProof) bool {
 	return epoch >= types.Epoch(len(own)) || own[epoch].Header != proof.Header
 }
 
-// countFollowedProofs returns the length of the longest prefix of proofs with at most maxUnknownSets unknown sets.
+// countFollowedProofs returns the length of the longest prefix of proofs with at most maxUnknownSets unknown sets and maxUnknownProofs unknown proofs.
 func (c *fileComparison) countFollowedProofs(proofs []*types.EpochProof) int {
-	setCount := 0
+	setCount, proofCount := 0, 0
 	for index, proof := range proofs {
-		if (proof.NextValidators != nil || proof.ValidatorChanges != nil) && c.isUnknownProof(proof) {
-			if setCount++; setCount > maxUnknownSets {
-				return index
-			}
+		if !c.isUnknownProof(proof) {
+			continue
+		}
+		if proof.NextValidators != nil || proof.ValidatorChanges != nil {
+			setCount++
+		}
+		if proofCount++; setCount > maxUnknownSets || proofCount > maxUnknownProofs {
+			return index
 		}
 	}
 	return len(proofs)
 }
 
 // compareExcessiveProofs compares the prefix of a file's epoch proofs that the node follows. The first cutoff that
-// contradicts its own is among them, if there is any.
-func (c *fileComparison) compareExcessiveProofs(envelope verify.Envelope, prefix []*types.EpochProof) error {
+// contradicts its own is among them, if there is any. Otherwise it takes the file's statements as unverified votes, because those
+// of the latest set need no epoch proof.
+func (c *fileComparison) compareExcessiveProofs(envelope verify.Envelope, prefix []*types.EpochProof, statements ...types.SignedStatement) error {
 	if isFork, err := c.compareCutoffs(envelope, prefix); isFork || err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: its tip is %d, and the file has more than %d later changes of the validator set",
-		ErrNotCompared, c.section.GetView().GetHeight()-1, maxUnknownSets)
+	c.open.votes = append(c.open.votes, statements...)
+	return fmt.Errorf("%w: its tip is %d, and the file has more than %d later changes of the validator set, or %d later epoch proofs",
+		ErrNotCompared, c.section.GetView().GetHeight()-1, maxUnknownSets, maxUnknownProofs)
 }
 
 // compareCutoffs compares the branch that ends at the last of proofs.
@@ -193,8 +238,10 @@ func (c *fileComparison) compareCutoffs(envelope verify.Envelope, proofs []*type
 	if err != nil {
 		return false, err
 	}
-	isFork, _ = c.addBranch(branch) // The node has all its cutoffs, whichever blocks it lacks.
-	return isFork, nil
+	added := &submittedBranch{Branch: branch}
+	c.addBranch(added)
+	isForeign, _ := c.compareWithOwnChain(branch, false) // The node has all its cutoffs, whichever blocks it lacks.
+	return added.isFork || isForeign, nil
 }
 
 // salvageCertificates takes as unverified votes the certificates of an invalid file that can still be
@@ -207,117 +254,46 @@ func (c *fileComparison) salvageCertificates(file *provenBlockFile) {
 	c.open.votes = append(c.open.votes, file.certificates...)
 }
 
-// addBranch compares branch with the earlier ones and with the node's chain.
-func (c *fileComparison) addBranch(branch *verify.Branch) (isFork bool, err error) {
+// addBranch compares branch with the earlier ones.
+func (c *fileComparison) addBranch(branch *submittedBranch) {
 	for _, earlier := range c.branches {
-		if proof := c.compareBranches(earlier, branch); proof != nil {
-			c.addSubmittedProof(proof)
-			isFork = true
+		strongest, committable := c.compareBranches(earlier.Branch, branch.Branch)
+		if strongest == nil {
+			continue
+		}
+		if c.addSubmittedProof(strongest); committable != nil && committable != strongest {
+			c.addSubmittedProof(committable)
+		}
+		for _, side := range []*submittedBranch{earlier, branch} {
+			side.isFork, side.isConclusive = true, side.isConclusive || c.isConclusive(strongest)
 		}
 	}
 	c.branches, c.open.certificates = append(c.branches, branch), append(c.open.certificates, branch.GetCertificates()...)
-	isForeign, err := c.compareWithOwnChain(branch)
-	return isFork || isForeign, err
 }
 
-// compareWithOwnChain compares branch with the node's cutoffs, and with its commit of the same height or of its tip. It
-// fails with ErrNotCompared if it finds no fork and cannot read a commit that it needs.
-func (c *fileComparison) compareWithOwnChain(branch *verify.Branch) (isFork bool, err error) {
-	var strongest *verifiedFile
-	compare := func(context *types.Context, certificates []types.SignedStatement) {
-		if own, err := c.config.LightClient.NewBranch(context, certificates...); err == nil {
-			if proof := c.compareBranches(own, branch); proof != nil && (strongest == nil || c.isConclusive(proof)) {
-				strongest = proof
-			}
-		}
+// compareBranches returns the strongest evidence between two branches, and the strongest that a block can commit. Each may be nil.
+// They differ if the forger has given a pair under a forged set, or an expired one, the most signers.
+func (c *fileComparison) compareBranches(first, second *verify.Branch) (strongest, committable *verifiedFile) {
+	strongest = c.checkEvidence(verify.CompareBranches(first, second))
+	if strongest == nil || c.isCommittable(strongest.file) {
+		return strongest, strongest
 	}
-	tip := c.section.GetView().GetHeight() - 1
-	firstHeight, hasConfirm := min(branch.GetHeight(), tip), false
-	// The next commit contradicts false results if there is no confirm certificate, and shares the set of a successor's commit.
-	for height := max(firstHeight, 1); height <= min(firstHeight+1, tip) && err == nil; height++ {
-		if height > firstHeight && (c.isConclusive(strongest) || (strongest == nil && hasConfirm)) {
-			break
-		}
-		context, certificates, readErr := c.readVerifiedCertificates(c.config.Store, height)
-		if readErr != nil {
-			// The archive can be slow, and is not needed if a cutoff decides.
-			if compare(&types.Context{}, nil); c.isConclusive(strongest) {
-				break
-			}
-			context, certificates, err = c.readVerifiedCertificates(c.config.Store.GetFullHistory(), height)
-		}
-		if hasConfirm = len(certificates) > 1; err == nil {
-			compare(context, certificates)
-		}
-	}
-	if tip == 0 {
-		compare(&types.Context{}, nil)
-	}
-	if strongest == nil {
-		return false, err
-	}
-	c.open.proofs = append(c.open.proofs, strongest)
-	return true, nil
+	return strongest, c.checkEvidence(verify.CompareBranchesWhere(first, second, c.isCommittable))
 }
 
-// compareBranches returns the strongest evidence between two branches, or nil.
-func (c *fileComparison) compareBranches(first, second *verify.Branch) *verifiedFile {
-	file, verdict := verify.CompareBranches(first, second)
+// checkEvidence returns nil unless file is evidence that an outsider accepts.
+func (c *fileComparison) checkEvidence(file *verify.EvidenceFile, verdict verify.Verdict) *verifiedFile {
 	if file == nil || c.checkFile(file) != nil {
 		return nil
 	}
 	return newVerifiedFile(file, verdict)
 }
 
+func (c *fileComparison) isCommittable(file *verify.EvidenceFile) bool {
+	claim, err := c.section.Analyze(new(file.GetEvidence()))
+	return err == nil && !c.section.IsExpired(claim)
+}
+
 func (c *fileComparison) addSubmittedProof(proof *verifiedFile) {
 	c.open.proofs, c.submittedCount = slices.Insert(c.open.proofs, c.submittedCount, proof), c.submittedCount+1
-}
-
-// readVerifiedCertificates returns the node's own certificates of height that verify, or ErrNotCompared. Earlier releases
-// stored the participation data of backfilled blocks unchecked. It is safe for concurrent use.
-func (s *Service) readVerifiedCertificates(history commitReader, height types.Height) (*types.Context, []types.SignedStatement, error) {
-	commit, certificates, err := readCertificates(history, height)
-	var validators *types.ValidatorSet
-	if err == nil {
-		validators, err = s.config.LightClient.GetContextValidators(&commit.Header.Context)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: it lacks its commit of height %d: %w", ErrNotCompared, height, err)
-	}
-	return &commit.Header.Context, slices.DeleteFunc(certificates, func(certificate types.SignedStatement) bool {
-		return certificate.VerifyQuorum(s.anchor.GetScheme(), s.anchor.GetChainID(), validators) != nil
-	}), nil
-}
-
-// readPrunedCertificates adds to open the node's archived certificates of the unexpired heights of its votes. The statement
-// log lacks those of a height that the node obtained by backfill.
-func (s *Service) readPrunedCertificates(section *evidence.Section, open *openSubmission) {
-	stored, archived := s.config.Store.GetRanges(), s.config.Store.GetFullHistory().GetRanges()
-	errs := map[types.Height]error{}
-	var firstErr error
-	for _, vote := range open.votes {
-		if stored.Contains(vote.Height) || !archived.Contains(vote.Height) || isExpired(section, vote.Height) {
-			continue
-		}
-		err, isRead := errs[vote.Height]
-		if !isRead {
-			if err = firstErr; err == nil && len(errs) >= maxArchivedHeights {
-				err = fmt.Errorf("%w: the votes of one call may have %d pruned heights", ErrNotCompared, maxArchivedHeights)
-			} else if err == nil {
-				err = s.addArchivedCertificates(open, vote.Height)
-			}
-			errs[vote.Height], firstErr = err, err
-		}
-		if err != nil {
-			open.refuseItems(1, fmt.Errorf("vote of height %d: %w", vote.Height, err))
-		}
-	}
-}
-
-func (s *Service) addArchivedCertificates(open *openSubmission, height types.Height) error {
-	context, certificates, err := s.readVerifiedCertificates(s.config.Store.GetFullHistory(), height)
-	for _, certificate := range certificates {
-		open.ownCertificates = append(open.ownCertificates, types.EvidenceStatement{SignedStatement: certificate, ValidatorsHash: context.ValidatorsHash})
-	}
-	return err
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -22,26 +21,19 @@ const (
 	forwardBurst = 64
 	// recentHeightCount is the number of committed heights whose forwards older ones cannot crowd out.
 	recentHeightCount = 16
-	// maxForwardHistory bounds the forwards that are kept for nodes which return from a partition.
-	maxForwardHistory = 4096
-	// A block that is older than minCatchUpAge and than catchUpIntervals when it is committed shows
-	// that the node was cut off or down.
-	minCatchUpAge    = 4 * time.Second
-	catchUpIntervals = 4
-	// resyncInterval separates two resync requests, and is also added to the age that they ask for.
-	resyncInterval = 10 * time.Second
 )
 
 // forwarder forwards the statements that differ from what their height certified. Of two single
 // votes that conflict, at least one does, so it reaches the holder of the other.
 type forwarder struct {
 	*environment
-	detector     *evidence.Detector
-	queue        []*evidence.Observation
-	history      []forward
-	budgets      map[forwardBudgetKey]*ratelimit.Bucket
-	nextResyncAt time.Duration
-	sendTimer    timer
+	detector *evidence.Detector
+	// votes and widespread wait for sendTimer. history has votes already.
+	votes      []forward
+	widespread []types.EvidenceStatement
+	history    *forwardLog
+	budgets    map[forwardBudgetKey]*ratelimit.Bucket
+	sendTimer  timer
 
 	// The remaining fields are for a large set.
 	commitRounds map[types.Height]types.Round
@@ -57,21 +49,21 @@ type forwardBudgetKey struct {
 	isSurplus bool
 }
 
-type forward struct {
-	statement types.EvidenceStatement
-	sentAt    time.Duration
-	signer    transport.PeerID
-	// isOfLostRound says that its height committed in another round.
-	isOfLostRound bool
-}
-
 func (f *forwarder) queueDivergent(height types.Height) {
 	now := f.config.Loop.GetMonotonicTime()
 	for _, observation := range f.detector.TakeDivergent(height) {
-		if f.chargeSigners(observation, now) {
-			f.queue = append(f.queue, observation)
-			f.startTimer(&f.sendTimer, f.scaleDelay(forwardDelay+time.Duration(f.random.Int64N(int64(forwardDelay)))), f.forwardQueue)
+		if !f.chargeSigners(observation, now) {
+			continue
 		}
+		if observation.Type == types.Proposal || observation.IsQuorum() {
+			f.widespread = append(f.widespread, observation.EvidenceStatement)
+		} else if vote := f.newForward(observation); vote.signer != f.config.Self || !isLargeSet(f.getSection().GetView()) {
+			// The aggregators of a large set forward this node's own votes.
+			f.votes = append(f.votes, vote)
+			f.history.add(vote)
+			f.reportDiskError("write forwards", f.history.log.flush())
+		}
+		f.startTimer(&f.sendTimer, f.scaleDelay(forwardDelay+time.Duration(f.random.Int64N(int64(forwardDelay)))), f.forwardQueue)
 	}
 }
 
@@ -94,22 +86,12 @@ func (f *forwarder) chargeSigners(observation *evidence.Observation, now time.Du
 // forwardQueue sends votes to every validator, because only a few collectors hold a counterpart.
 // Consensus sends proposals and certificates to everyone, so a few random peers suffice for those.
 func (f *forwarder) forwardQueue() {
-	now, view := f.config.Loop.GetMonotonicTime(), f.getSection().GetView()
-	var votes []forward
-	var widespread []types.EvidenceStatement
-	for _, observation := range f.queue {
-		if observation.Type == types.Proposal || observation.IsQuorum() {
-			widespread = append(widespread, observation.EvidenceStatement)
-		} else if vote := f.newForward(observation, now); vote.signer != f.config.Self || !isLargeSet(view) {
-			// The aggregators of a large set forward this node's own votes.
-			votes, f.history = append(votes, vote), append(f.history, vote)
-		}
+	view := f.getSection().GetView()
+	f.metrics.forwardedStatements.Add(float64(len(f.votes) + len(f.widespread)))
+	if f.forwardVotes(view, f.votes); len(f.widespread) > 0 {
+		f.sendStatements(f.widespread, f.chooseGossipPeers(view, repeatFanout))
 	}
-	f.metrics.forwardedStatements.Add(float64(len(f.queue)))
-	f.queue, f.history = nil, f.history[max(0, len(f.history)-maxForwardHistory):]
-	if f.forwardVotes(view, votes); len(widespread) > 0 {
-		f.sendStatements(widespread, f.chooseGossipPeers(view, repeatFanout))
-	}
+	f.votes, f.widespread = nil, nil
 }
 
 func (f *forwarder) sendStatements(statements []types.EvidenceStatement, peers []transport.PeerID) {
@@ -118,15 +100,11 @@ func (f *forwarder) sendStatements(statements []types.EvidenceStatement, peers [
 	}
 }
 
-// removeExpired removes the budgets that are full again, and the forwards that no resync can ask for.
-func (f *forwarder) removeExpired() {
+// removeExpired removes the budgets that are full again, and the expired forwards.
+func (f *forwarder) removeExpired(section *evidence.Section) {
 	now := f.config.Loop.GetMonotonicTime()
 	maps.DeleteFunc(f.budgets, func(_ forwardBudgetKey, budget *ratelimit.Bucket) bool { return budget.GetRefillTime(now) == 0 })
-	f.history = slices.DeleteFunc(f.history, func(entry forward) bool { return entry.sentAt+maxResyncAge < now })
-}
-
-func (f *forwarder) listForwards(age time.Duration) []forward {
-	return slices.DeleteFunc(slices.Clone(f.history), func(entry forward) bool { return entry.sentAt+age < f.config.Loop.GetMonotonicTime() })
+	f.history.removeExpired(section, f.config.Loop.GetWallTime())
 }
 
 func listStatements(forwards []forward) (statements []types.EvidenceStatement) {
@@ -134,32 +112,4 @@ func listStatements(forwards []forward) (statements []types.EvidenceStatement) {
 		statements = append(statements, entry.statement)
 	}
 	return statements
-}
-
-// checkCatchUp repairs what a partition or a restart dropped, in both directions, when the node
-// commits a block long after its time. A wrong clock causes only needless requests.
-func (s *Service) checkCatchUp(view *schedule.View, blockTime types.Time) {
-	now, wallTime := s.config.Loop.GetMonotonicTime(), s.config.Loop.GetWallTime()
-	age := time.Duration(min(max(wallTime, blockTime)-blockTime, types.Time(maxResyncAge.Milliseconds()))) * time.Millisecond
-	if age < max(minCatchUpAge, catchUpIntervals*view.Parameters.GetBlockInterval()) || now < s.forwarder.nextResyncAt {
-		return
-	}
-	s.forwarder.nextResyncAt, age = now+resyncInterval, min(age+resyncInterval, maxResyncAge)
-	// The delay lets the links to all peers come back.
-	s.config.Loop.PostAfter(2*forwardDelay, func() {
-		view := s.getSection().GetView()
-		s.sendMessage(&Message{ResyncAge: age}, s.listResyncPeers(view)...)
-		s.forwarder.forwardVotes(view, s.forwarder.listForwards(age))
-		s.gossip.unannounced = s.listPoolEntries()
-		s.announceNewEvidence()
-	})
-}
-
-func (s *Service) handleResync(peer transport.PeerID, age time.Duration) {
-	for chunk := range slices.Chunk(listStatements(s.forwarder.listForwards(age)), maxMessageItems) {
-		s.sendReply(&Message{Forwarded: chunk}, peer)
-	}
-	if entries := s.listPoolEntries(); len(entries) > 0 {
-		s.sendReply(&Message{Announced: s.summarizeEntries(s.sampleEntries(entries))}, peer)
-	}
 }

@@ -231,7 +231,7 @@ func (s *Service) pushOverdue(view *schedule.View, rounds ...types.Round) {
 			}
 		}
 	})
-	if len(overdue) == 0 || (isLargeSet(view) && s.random.IntN(view.Validators.GetCount()) >= pusherCount) {
+	if len(overdue) == 0 || !s.shouldPush(view, overdue[0].GetHeldHeightCount(view.GetHeight())-pushAge) {
 		return
 	}
 	message := new(Message)

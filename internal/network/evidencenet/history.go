@@ -156,9 +156,9 @@ func (s *Service) saveSkippedHeights() error {
 	return err
 }
 
-// syncStatements makes durable the statements that wait for their heights.
+// syncStatements makes durable the stored statements, and the records of what remains to be done with them.
 func (s *Service) syncStatements() error {
-	return errors.Join(s.statements.sync(), s.saveSkippedHeights(), s.history.skipped.log.sync())
+	return errors.Join(s.forwarder.history.sync(), s.statements.sync(), s.saveSkippedHeights(), s.history.skipped.log.sync())
 }
 
 // revisitSkippedHeights compares the statements of skipped heights with the commits that backfill has supplied.
@@ -189,7 +189,7 @@ func (s *Service) revisitSkippedHeights() {
 func (s *Service) revisitHeight(section *evidence.Section, height types.Height) {
 	commit, certificates, err := readCertificates(s.config.Store, height)
 	if err == nil {
-		s.detector.ResetForwards(height)
+		s.detector.ResetForwards(height, s.forwarder.history.contains)
 		s.applyDecision(section, &commit.Header, &commit.NextContext, certificates...)
 		// A load of the height has inserted the certificates without a comparison.
 		for _, certificate := range certificates {

@@ -16,7 +16,7 @@ import (
 const (
 	// Gossip uses the first neighbourCount linked peers of a fixed random order, so that those links stay in use.
 	neighbourCount = 16
-	// About pusherCount validators send overdue evidence to a proposer.
+	// About pusherCount validators send overdue evidence to a proposer at first, if all hold it.
 	pusherCount = 24
 	// A forward for everyone goes to sweepPeerCount further peers in each sweepInterval.
 	sweepPeerCount, sweepInterval = 32, time.Second
@@ -26,7 +26,7 @@ func isLargeSet(view *schedule.View) bool {
 	return view.Validators.GetCount() > transport.MaxDirectFanout
 }
 
-// peerOrder is a random order of the validators of a set and the configured peers.
+// peerOrder is the result of shufflePeers for one set.
 type peerOrder struct {
 	validatorsHash types.Hash
 	peers          []transport.PeerID
@@ -34,8 +34,7 @@ type peerOrder struct {
 
 func (e *environment) getPeerOrder(view *schedule.View) []transport.PeerID {
 	if order := &e.peerOrder; order.validatorsHash != view.Validators.GetHash() {
-		*order = peerOrder{view.Validators.GetHash(), e.listCandidatePeers(view)}
-		e.random.Shuffle(len(order.peers), func(left, right int) { order.peers[left], order.peers[right] = order.peers[right], order.peers[left] })
+		*order = peerOrder{view.Validators.GetHash(), e.shufflePeers(view)}
 	}
 	return e.peerOrder.peers
 }
@@ -45,13 +44,15 @@ func (e *environment) chooseGossipPeers(view *schedule.View, count int) []transp
 	if !isLargeSet(view) {
 		return e.choosePeers(view, count)
 	}
-	var neighbours []transport.PeerID
-	for _, peer := range e.getPeerOrder(view) {
-		if len(neighbours) < neighbourCount && e.config.Network.IsConnected(peer) {
-			neighbours = append(neighbours, peer)
-		}
-	}
-	return e.drawPeers(neighbours, count)
+	neighbours := e.selectConnected(e.getPeerOrder(view), neighbourCount)
+	e.random.Shuffle(len(neighbours), func(left, right int) { neighbours[left], neighbours[right] = neighbours[right], neighbours[left] })
+	return neighbours[:min(count, len(neighbours))]
+}
+
+// shouldPush reports whether this node is among those that send a proposer evidence which has been overdue for overdueHeightCount heights.
+// Their number doubles with each height, because few nodes may hold it.
+func (e *environment) shouldPush(view *schedule.View, overdueHeightCount int) bool {
+	return !isLargeSet(view) || e.random.IntN(view.Validators.GetCount())>>overdueHeightCount < pusherCount
 }
 
 // listResyncPeers returns the peers whose forwards this node may have missed. In a large set, its group gets them first.
@@ -130,8 +131,8 @@ func (f *forwarder) recordCommitRound(height types.Height, round types.Round) {
 	maps.DeleteFunc(f.commitRounds, func(recorded types.Height, _ types.Round) bool { return recorded+recentHeightCount < height })
 }
 
-func (f *forwarder) newForward(observation *evidence.Observation, now time.Duration) forward {
-	created := forward{statement: observation.EvidenceStatement, sentAt: now}
+func (f *forwarder) newForward(observation *evidence.Observation) forward {
+	created := forward{statement: observation.EvidenceStatement, queuedAt: f.config.Loop.GetWallTime()}
 	for index := range observation.Signers.GetIndexes() {
 		created.signer = observation.Validators.GetValidator(index).NodeKey
 	}

@@ -67,3 +67,18 @@ func TestLargeSetNamesOffendersInTimeOverFewLinks(t *testing.T) {
 		}
 	}
 }
+
+// The holder seldom proposes, and nearly all its links lead to silent validators.
+func TestOffenseThatOneSmallValidatorHoldsReachesThePower(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	const holder, validatorCount = 4, 1000
+	powers := slices.Concat(slices.Repeat([]types.Power{25_000}, holder), []types.Power{100}, slices.Repeat([]types.Power{1}, validatorCount-holder-1))
+	offenders := []int{995, 996, 997, 998, 999}
+	cluster := newTestClusterWithPowers(t, powers, holder+1, defaults, offenders...)
+	for _, offender := range offenders {
+		doubleVote := cluster.newDoubleVote(2, offender)
+		cluster.submitVotes(holder, doubleVote.First.SignedStatement, doubleVote.Second.SignedStatement)
+		cluster.expectCommit(newOffense(offender, 2, types.Equivocation))
+	}
+}

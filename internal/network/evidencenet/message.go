@@ -13,7 +13,7 @@ const (
 	messageVersion = 1
 	// maxMessageItems bounds each list of a message. With 4,096 validators a message stays under 256 KiB.
 	maxMessageItems = 128
-	// maxResyncAge bounds how far back a returning node asks for forwarded votes.
+	// maxResyncAge is the highest ResyncAge. It asks for all forwarded votes that the receiver keeps.
 	maxResyncAge = time.Hour
 )
 

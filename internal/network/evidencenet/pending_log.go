@@ -80,7 +80,7 @@ func (s *Service) restorePending(section *evidence.Section, content pendingConte
 	}
 	s.repairForkProofs(content.evidence...)
 	for _, statement := range content.statements {
-		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, IsVerified: true})
+		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, IsVerified: true, IsRestored: true})
 	}
 }
 

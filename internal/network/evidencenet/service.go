@@ -80,6 +80,7 @@ type Service struct {
 	forwarder   *forwarder
 	submissions *submissionTable
 	gossip      gossipState
+	resync      resyncState
 	redundant   redundantOffenses
 	preview     receivedPreview
 	flushTimer  timer
@@ -107,7 +108,6 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
 	}
-	service.forwarder = &forwarder{environment: service.environment, detector: service.detector, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
 	service.votes = &voteChecker{
 		environment: service.environment, detector: service.detector, scheduler: service.scheduler, forwarder: service.forwarder,
 		admitClaim: service.admitClaim, storeStatement: service.storeStatement, timeSearches: map[crypto.BLSPublicKey]*ratelimit.Bucket{},
@@ -115,9 +115,11 @@ func New(config Config) (*Service, error) {
 	service.submissions = &submissionTable{
 		environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission, budgets: newCallerBudgets(),
 	}
-	service.restorePending(service.getSection(), content)
+	section := service.getSection()
+	service.restorePending(section, content)
 	service.updateGauges()
 	config.Loop.Post(func() {
+		service.resumeForwards(section.GetView())
 		service.runScheduler()
 		service.announceNewEvidence()
 		service.pollHistory()
@@ -148,6 +150,11 @@ func (s *Service) openFiles() (content pendingContent, err error) {
 	}
 	s.recoverCommittedEvidence(nextHeight - 1)
 	s.detector = evidence.NewDetector(nextHeight, s.loadHeight)
+	forwards, err := openForwardLog(directory)
+	if err != nil {
+		return content, err
+	}
+	s.forwarder = &forwarder{environment: s.environment, detector: s.detector, history: forwards, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
 	s.pending, content, err = openPendingLog(directory, s.detector)
 	return content, err
 }
@@ -155,6 +162,9 @@ func (s *Service) openFiles() (content pendingContent, err error) {
 // Close writes what is buffered and closes the files. The caller stops the loop first.
 func (s *Service) Close() error {
 	var errs []error
+	if s.forwarder != nil {
+		errs = append(errs, s.forwarder.history.log.close())
+	}
 	if s.statements != nil {
 		errs = append(errs, s.statements.close())
 	}

@@ -95,9 +95,7 @@ func (t *submissionTable) add(section *evidence.Section, open *openSubmission) {
 	for _, certificate := range open.certificates {
 		open.statements[certificate.Statement] = true
 	}
-	for _, certificate := range slices.Concat(open.ownCertificates, open.certificates) {
-		t.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: certificate, Source: submissionPeer, IsVerified: true})
-	}
+	t.votes.compareCertificates(section, open)
 	if len(open.votes) == 0 {
 		return
 	}

@@ -31,6 +31,8 @@ type Submission struct {
 	// WaitForAdmission, if set, runs after the work on the calling goroutine. hasVotes says that votes need a check.
 	// With it the caller divides the open submissions between its clients.
 	WaitForAdmission func(hasVotes bool) error
+	// RunArchiveRead, if set, runs each read of the archive, which may never end. After an error, read may still be running.
+	RunArchiveRead func(read func()) error
 }
 
 // Caller identifies the sender of a submission.
@@ -66,10 +68,11 @@ type openSubmission struct {
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
 	invalidErr error
 	// uncomparedErr is why an item could be neither compared nor kept.
-	uncomparedErr error
-	isNotStored   bool
-	caller        Caller
-	budget        *callerBudget
+	uncomparedErr  error
+	isNotStored    bool
+	caller         Caller
+	budget         *callerBudget
+	runArchiveRead func(read func()) error
 
 	// source holds the work on observations, which are the votes. It is nil if there is none.
 	source       *source
@@ -122,6 +125,8 @@ func (s *Service) getResult(o *openSubmission) (SubmitResult, error) {
 		return SubmitResult{}, fmt.Errorf("%w: %d of %d votes were not examined; submit them again, in smaller calls",
 			ErrOverloaded, o.result.UnexaminedCount, len(o.observations))
 	}
+	// Any unexamined item may be a deferred one, which then is not kept.
+	o.result.DeferredCount = max(o.result.DeferredCount-o.result.UnexaminedCount, 0)
 	return o.result, nil
 }
 
@@ -139,7 +144,7 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 			ErrInvalidSubmission, fileCount, voteCount, MaxSubmittedFiles, MaxSubmittedVotes)
 	}
 	section := s.getSection()
-	open := &openSubmission{votes: slices.Clip(submission.Votes), caller: submission.Caller, done: make(chan struct{})}
+	open := &openSubmission{votes: slices.Clip(submission.Votes), caller: submission.Caller, runArchiveRead: submission.RunArchiveRead, done: make(chan struct{})}
 	for index, vote := range submission.Votes {
 		if vote.Type == types.Timeout {
 			return nil, fmt.Errorf("%w: vote %d is a timeout, which is never evidence", ErrInvalidSubmission, index+1)
@@ -153,15 +158,8 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 			open.result.ExpiredCount++
 		}
 	}
+	(&fileComparison{Service: s, section: section, open: open}).compareFiles(submission.ProofFiles)
 	s.readPrunedCertificates(section, open)
-	comparison := &fileComparison{Service: s, section: section, open: open}
-	for index, data := range submission.ProofFiles {
-		if err := comparison.compareFile(data); errors.Is(err, ErrNotCompared) {
-			open.refuseItems(1, fmt.Errorf("file %d: %w", index+1, err))
-		} else if err != nil {
-			open.invalidErr = fmt.Errorf("%w: file %d: %w", ErrInvalidSubmission, index+1, err)
-		}
-	}
 	return open, nil
 }
 
@@ -197,8 +195,8 @@ func (s *Service) startSubmission(open *openSubmission) error {
 }
 
 func (s *Service) answerSubmission(open *openSubmission) {
-	// Pending evidence and deferred proofs must survive a crash once their submitter has an answer.
-	if err := errors.Join(s.pending.sync(), s.forks.save(), s.syncDeferred(open)); err != nil {
+	// Evidence, votes and deferred proofs must survive a crash once their submitter has an answer.
+	if err := errors.Join(s.pending.sync(), s.forks.save(), s.syncSubmittedStatements(open)); err != nil {
 		s.reportDiskError("sync submitted evidence", err)
 		open.isNotStored = true
 	}
@@ -228,8 +226,8 @@ func (s *Service) withholdExpiredCases(open *openSubmission) {
 	})
 }
 
-func (s *Service) syncDeferred(open *openSubmission) error {
-	if open.result.DeferredCount == 0 {
+func (s *Service) syncSubmittedStatements(open *openSubmission) error {
+	if open.result.DeferredCount == 0 && len(open.observations) == 0 {
 		return nil
 	}
 	return s.syncStatements()

@@ -39,7 +39,7 @@ type voteChecker struct {
 	postponed      postponedVotes
 	// timeSearches holds each signer's budget for compareForeignTime.
 	timeSearches map[crypto.BLSPublicKey]*ratelimit.Bucket
-	// currentSubmission is set while the verified votes of a submission are compared.
+	// currentSubmission is set while the verified votes or certificates of a submission are compared.
 	currentSubmission *openSubmission
 	// arrivalCount counts the unverified observations, and admittedCount the evidence that any gave.
 	arrivalCount, admittedCount uint64
@@ -77,6 +77,15 @@ func (c *voteChecker) enqueueObservation(section *evidence.Section, observation 
 	}
 	if queue.push(observation, maxLength) != nil {
 		c.metrics.droppedStatements.Inc()
+	}
+}
+
+// compareCertificates compares the verified certificates of submission, which is told of each that the node cannot keep.
+func (c *voteChecker) compareCertificates(section *evidence.Section, submission *openSubmission) {
+	c.currentSubmission = submission
+	defer func() { c.currentSubmission = nil }()
+	for _, certificate := range slices.Concat(submission.ownCertificates, submission.certificates) {
+		c.enqueueObservation(section, &evidence.Observation{EvidenceStatement: certificate, Source: submissionPeer, IsVerified: true})
 	}
 }
 
@@ -151,7 +160,7 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 		c.metrics.droppedStatements.Inc()
 		// The second vote of an equivocation has no room either, but its case is the answer.
 		if !slices.ContainsFunc(c.detector.FindConflicts(observation), isVerified) {
-			c.refuseVote(fmt.Errorf("%w: it keeps no further statement of the signers of a vote of height %d", ErrNotCompared, observation.Height))
+			c.refuseVote(fmt.Errorf("%w: it keeps no further statement of the signers of a vote or certificate of height %d", ErrNotCompared, observation.Height))
 		}
 	}
 }
@@ -489,7 +498,7 @@ func (c *voteChecker) compareForeignTime(section *evidence.Section, observation 
 	for _, other := range conflicts {
 		c.handleConflict(section, other, observation)
 	}
-	if c.currentSubmission != nil {
+	if c.currentSubmission != nil && c.currentSubmission.source != nil {
 		c.addCounterparts(c.currentSubmission, conflicts)
 	}
 	if !isComplete {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxShortVoteCount = 16
 	// estimatedVoteCost predicts the wait for one vote's check once the burst is spent, so that short submissions pass long ones.
 	estimatedVoteCost = 4 * time.Millisecond
+	// evidenceArchiveTimeout bounds all waits of one submission for the archive, so that a fork has its answer within 10 s.
+	evidenceArchiveTimeout = 5 * time.Second
 )
 
 // SubmitEvidence implements zuvarov1connect.EvidenceServiceHandler.
@@ -42,6 +45,7 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 		}
 		return getCall(ctx).enterLaneWithEstimate(ctx, lane, 0, time.Duration(voteCount)*estimatedVoteCost)
 	}
+	submission.RunArchiveRead = newArchiveReadRunner(ctx)
 	result, err := s.Evidence.Submit(ctx, submission)
 	// The answer must not queue behind the submissions that wait for their checks.
 	getCall(ctx).releaseTurn()
@@ -53,6 +57,28 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 		Cases: convertCases(result.Cases), DeferredCount: uint32(result.DeferredCount),
 		UnexaminedCount: uint32(result.UnexaminedCount), ExpiredCount: uint32(result.ExpiredCount),
 	}), nil
+}
+
+// newArchiveReadRunner returns the evidencenet.Submission.RunArchiveRead of a call. No wait holds a slot of evidenceLane.
+func newArchiveReadRunner(ctx context.Context) func(read func()) error {
+	remainingTime := evidenceArchiveTimeout
+	errSilent := fmt.Errorf("its archive has not answered within %v", evidenceArchiveTimeout)
+	return func(read func()) error {
+		if remainingTime <= 0 {
+			return errSilent
+		}
+		startTime := time.Now()
+		archiveContext, cancel := context.WithTimeout(ctx, remainingTime)
+		defer cancel()
+		_, err := readArchived(archiveContext, func(context.Context) (*struct{}, error) {
+			read()
+			return new(struct{}), nil
+		})
+		if remainingTime -= time.Since(startTime); err != nil {
+			return cmp.Or(getCall(ctx).renewTurn(ctx), errSilent)
+		}
+		return nil
+	}
 }
 
 func decodeEvidenceSubmission(request *zuvarov1.SubmitEvidenceRequest) (submission evidencenet.Submission, err error) {

@@ -1,0 +1,145 @@
+package evidencenet_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// forgeFutureCommit returns a commit proof of height that conflicts with nothing until the chain reaches it.
+func (c *testCluster) forgeFutureCommit(height types.Height) *verify.ProofFile {
+	return c.forgeCommit(5, 0, func(header *types.Header) {
+		header.Context.Height, header.Context.ParentTime = height, header.Context.ParentTime+types.Time(height)<<20
+	})
+}
+
+// submitFutureCommits fills the faulty validators' room with commits from firstHeight on, and returns the first height that node 0 refuses.
+func (c *testCluster) submitFutureCommits(firstHeight types.Height) types.Height {
+	c.t.Helper()
+	for height := firstHeight; height < firstHeight+1000; height++ {
+		result, err := c.submit(0, evidencenet.Submission{ProofFiles: [][]byte{c.forgeFutureCommit(height).Encode()}})
+		if errors.Is(err, evidencenet.ErrNotCompared) {
+			return height
+		}
+		if err != nil || result.DeferredCount != 1 {
+			c.t.Fatalf("commit of height %d: got %+v and error %v, expected one deferred proof", height, result, err)
+		}
+	}
+	c.t.Fatal("the node claims to keep 1,000 commits of the same signers above its tip")
+	return 0
+}
+
+func TestDistantStatementsLeaveRoomForACommitNearTheTip(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	refusedHeight := cluster.submitFutureCommits(10_000)
+	if result, err := cluster.submit(0, evidencenet.Submission{ProofFiles: [][]byte{cluster.forgeFutureCommit(15).Encode()}}); err != nil || result.DeferredCount != 1 {
+		t.Fatalf("got %+v and error %v, expected one deferred proof", result, err)
+	}
+	// The second start reads the near commit before the distant ones.
+	cluster.restartAfterPowerLoss(0)
+	cluster.nodes[0].Evidence.CompactPendingLog()
+	cluster.restartAfterPowerLoss(0)
+	if count := cluster.nodes[0].Evidence.CountFutureStatements(10_000); count != int(refusedHeight-10_000) {
+		t.Errorf("the node has %d distant commits after the restart, and said that it keeps %d", count, refusedHeight-10_000)
+	}
+	cluster.expectCommit(types.Offense{Height: 15, Class: types.Lunatic})
+}
+
+func TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem(t *testing.T) {
+	const epochCount = 400
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	length, padded := defaults.EpochLength, cluster.forgeFutureCommit(10)
+	for epoch := range types.Epoch(epochCount) {
+		header := cluster.forgeFutureCommit(length.GetCutoffHeight(epoch)).Header
+		header.Context.ValidatorsEpoch, header.Context.NextValidatorsHash = epoch, header.Context.ValidatorsHash
+		commit := cluster.sign(header.GetStatement(types.Precommit, 0), cluster.faulty...).GetCertificate()
+		padded.EpochProofs = append(padded.EpochProofs, &types.EpochProof{Header: header, Commit: commit})
+	}
+	height := length.GetFirstHeight(epochCount) + 1
+	first, second := *padded, *padded
+	first.CommitProof, second.CommitProof = cluster.forgeFutureCommit(height).CommitProof, cluster.forgeFutureCommit(height).CommitProof
+	second.Header.Payload.Time++
+	second.Commit = cluster.sign(second.Header.GetStatement(types.Precommit, 0), cluster.faulty...).GetCertificate()
+	anchor := cluster.nodes[0].LightClient.GetAnchor()
+	evidence, verdict := verify.CompareProofFiles(anchor, first.Encode(), second.Encode())
+	if trimmed := evidence.TrimEpochProofs(); len(verdict.Culprits) != 3 || len(verify.CheckProofs(anchor, trimmed.Encode()).Culprits) != 3 || len(trimmed.First.EpochProofs) > 0 {
+		t.Errorf("the pair names %d validators, and its trimmed evidence has %d epoch proofs; expected 3 in both forms and 0", len(verdict.Culprits), len(trimmed.First.EpochProofs))
+	}
+	if _, err := cluster.submit(1, evidencenet.Submission{ProofFiles: [][]byte{first.Encode()}}); !errors.Is(err, evidencenet.ErrNotCompared) {
+		t.Errorf("one file: got error %v, expected ErrNotCompared", err)
+	}
+	// A node that followed the whole files would find them invalid.
+	padded.EpochProofs[epochCount/2].Commit.Signature[0] ^= 1
+	expectCase(t, cluster.submitProofs(0, &first, &second), types.Equivocation, height, evidencenet.Pending)
+}
+
+func TestOnlyAnInconclusiveSubmissionWaitsForTheArchive(t *testing.T) {
+	parameters := defaults
+	parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 30, 1
+	cluster := newTestCluster(t, 4, parameters, 1, 2, 3)
+	cluster.runToHeight(100)
+	cluster.pruneHeights(1, 50)
+	cluster.nodes[1].Store.SetArchive(cluster.nodes[0].Store)
+	forge := func(delay types.Time) []byte {
+		return cluster.forgeCommit(20, 0, func(header *types.Header) { header.Payload.Time += delay }).Encode()
+	}
+	readCount := 0
+	submission := evidencenet.Submission{ProofFiles: [][]byte{forge(1), forge(2)}, RunArchiveRead: func(func()) error {
+		readCount++
+		return errors.New("timeout")
+	}}
+	if result, err := cluster.submit(1, submission); err != nil || len(result.Cases) != 1 || readCount > 0 {
+		t.Errorf("two commits: got %d cases and error %v after %d reads of the archive, expected one case and no read", len(result.Cases), err, readCount)
+	}
+	submission.ProofFiles = [][]byte{forge(3)}
+	if _, err := cluster.submit(1, submission); !errors.Is(err, evidencenet.ErrNotCompared) || readCount != 1 {
+		t.Errorf("one commit: got error %v after %d reads of the archive, expected ErrNotCompared after 1", err, readCount)
+	}
+}
+
+// The backdated commit has more signers than the denial of the handover, but is under a forged set.
+func TestRetiredSetIsConvictedAlthoughAPairUnderAForgedSetIsStronger(t *testing.T) {
+	parameters := defaults
+	parameters.EpochLength = 8
+	cluster := newTestCluster(t, 7, parameters, 0, 1, 2, 3, 4, 5, 6)
+	cluster.sendEvidence(1, 0, cluster.newDoubleVote(2, 6))
+	cluster.runToHeight(43)
+	lightClient, retired := cluster.nodes[0].LightClient, cluster.chain.Genesis.Validators
+	proof := lightClient.GetEpochProofsTo(43)[0]
+	handover, firstSigner := proof.Header.Context, slices.Collect(proof.Commit.Signers.GetIndexes())[0]
+	deniers := slices.Delete(slices.Clone(cluster.faulty), firstSigner, firstSigner+1)
+	members := slices.Clone(retired.GetValidators())
+	members[0].Power++
+	forgedSet := modelchain.Must(types.NewValidatorSet(members))
+	denial := cluster.readCommit(42).Header
+	denial.Context.Height, denial.Context.ParentTime = 798, denial.Context.ParentTime+1<<30
+	denial.Context.ValidatorsEpoch, denial.Context.ValidatorsHash, denial.Context.NextValidatorsHash = 0, retired.GetHash(), forgedSet.GetHash()
+	backdated := cluster.readCommit(42).Header
+	backdated.Context.Height, backdated.Context.ParentTime, backdated.Context.ValidatorsHash = 801, handover.ParentTime, forgedSet.GetHash()
+	everyKey := []modelscheme.Key{0, 1, 2, 3, 4, 5, 6}
+	forged := lightClient.NewCommitFile(&verify.CommitProof{
+		Header: backdated, Commit: cluster.chain.SignStatement(backdated.GetStatement(types.Precommit, 0), forgedSet, everyKey...).GetCertificate(),
+	})
+	forged.EpochProofs = []*types.EpochProof{{
+		Header: denial, Commit: cluster.sign(denial.GetStatement(types.Precommit, 0), deniers...).GetCertificate(), NextValidators: forgedSet,
+	}}
+	if found := cluster.submitProofs(0, forged); found.State != evidencenet.Reported {
+		t.Fatalf("the strongest case is %s %s at height %d, expected one that no block can commit", found.State, found.Verdict.Class, found.Verdict.Height)
+	}
+	cluster.expectCommit()
+	convictedCount := 0
+	for offense := range cluster.commitHeights {
+		if offense.Class == types.Lunatic && offense.Height == handover.Height {
+			convictedCount++
+		}
+	}
+	if 3*convictedCount <= retired.GetCount() {
+		t.Errorf("%d of %d validators are convicted of denying the handover, expected over a third", convictedCount, retired.GetCount())
+	}
+}
