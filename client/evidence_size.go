@@ -44,7 +44,7 @@ func (c *Client) reduceProofFiles(ctx context.Context, files []string) (reduced 
 	// The files may share thousands of epoch proofs.
 	anchor := c.chain.lightClient.GetAnchor().WithCachingScheme()
 	addEvidence := func(first, second *verify.Branch) {
-		texts, err := encodeEvidenceForNodes(anchor, first, second)
+		texts, err := encodeEvidenceForNodes(anchor, first, second, maxEvidenceRequestBytes)
 		reduced, oversizeErr = append(reduced, texts...), cmp.Or(oversizeErr, err)
 	}
 	for index, text := range files {
@@ -80,8 +80,8 @@ func (c *Client) reduceProofFiles(ctx context.Context, files []string) (reduced 
 }
 
 // encodeEvidenceForNodes returns the strongest evidence between two branches and, because either may be the chain's, the strongest
-// under the validator sets of each, which a block can commit. It fails if there is evidence, and none fits a request.
-func encodeEvidenceForNodes(anchor *verify.Anchor, first, second *verify.Branch) (texts []string, err error) {
+// under the validator sets of each, which a block can commit. It fails if there is evidence, and none fits maxBytes.
+func encodeEvidenceForNodes(anchor *verify.Anchor, first, second *verify.Branch, maxBytes int) (texts []string, err error) {
 	strongest, verdict := verify.CompareBranches(first, second)
 	if strongest == nil {
 		return nil, nil
@@ -96,18 +96,18 @@ func encodeEvidenceForNodes(anchor *verify.Anchor, first, second *verify.Branch)
 	}
 	for _, file := range files {
 		text := string(file.Encode())
-		if len(text) > maxEvidenceRequestBytes {
+		if len(text) > maxBytes {
 			if file = file.TrimEpochProofs(); len(file.Check(anchor).Culprits) > 0 {
 				text = string(file.Encode())
 			}
 		}
-		if len(text) <= maxEvidenceRequestBytes && !slices.Contains(texts, text) {
+		if len(text) <= maxBytes && !slices.Contains(texts, text) {
 			texts = append(texts, text)
 		}
 	}
 	if len(texts) == 0 {
 		return nil, fmt.Errorf("the files prove a fork (%s at height %d, %d validators named), but its evidence exceeds the %d bytes of a request; zuvaro verify prints it",
-			verdict.Class, verdict.Height, len(verdict.Culprits), maxEvidenceRequestBytes)
+			verdict.Class, verdict.Height, len(verdict.Culprits), maxBytes)
 	}
 	return texts, nil
 }

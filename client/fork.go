@@ -194,7 +194,7 @@ func (c *Client) reportFork(first, second *provenBlock) {
 	var files []string
 	firstBranch, firstErr := first.getBranch()
 	if secondBranch, secondErr := second.getBranch(); firstErr == nil && secondErr == nil {
-		files, _ = encodeEvidenceForNodes(first.lightClient.GetAnchor(), firstBranch, secondBranch) // The ForkError has evidence of any size.
+		files, _ = encodeEvidenceForNodes(first.lightClient.GetAnchor(), firstBranch, secondBranch, maxEvidenceRequestBytes) // The ForkError has evidence of any size.
 	}
 	for _, block := range []*provenBlock{first, second} {
 		files = append(files, string(block.lightClient.NewCommitFile(&block.CommitProof).Encode()))

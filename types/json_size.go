@@ -15,12 +15,19 @@ import (
 const (
 	decodedSizeFactor    = 2
 	decodedSizeAllowance = 256 << 10
+	// minElementSize also bounds the time for a list of small numbers.
+	minElementSize = 16
+	// A text with at most maxUncheckedValueCount values, such as a receipt, fits the allowance with elements of 1 KiB.
+	maxUncheckedValueCount = decodedSizeAllowance >> 10
 )
 
 var errDecodedSize = errors.New("lists have more elements than a file of this size can hold; their members are missing or have the wrong type")
 
 // checkDecodedSize fails if decoding data into valueType would exceed that limit. It leaves every other error to the decoder.
 func checkDecodedSize(data []byte, valueType reflect.Type) error {
+	if bytes.Count(data, []byte(","))+bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) <= maxUncheckedValueCount {
+		return nil
+	}
 	meter := sizeMeter{decoder: json.NewDecoder(bytes.NewReader(data)), remainingBytes: decodedSizeFactor*len(data) + decodedSizeAllowance}
 	meter.decoder.UseNumber()
 	if err := meter.chargeValue(valueType); errors.Is(err, errDecodedSize) {
@@ -64,7 +71,7 @@ func (m *sizeMeter) chargeValue(valueType reflect.Type) error {
 			}
 		}
 		if layout.elementType != nil {
-			m.remainingBytes -= int(layout.elementType.Size())
+			m.remainingBytes -= max(int(layout.elementType.Size()), minElementSize)
 		}
 		if err := m.chargeValue(layout.findMemberType(name)); err != nil {
 			return err

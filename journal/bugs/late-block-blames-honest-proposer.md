@@ -1,6 +1,6 @@
 # A withheld block got an honest proposer blamed
 
-**Found by** simulator seeds 703,396 and 103,908. **Fixed in part.** No answer was wrong.
+**Found by** simulator seeds 703,396 and 103,908. [A third case](late-future-blocks-demote-proposer.md) was fixed later. No answer was wrong.
 
 A faulty proposer can give its block to some validators up to a second late. Two judgments assumed that every validator commits at about the same time.
 
@@ -16,8 +16,3 @@ A faulty proposer can give its block to some validators up to a second late. Two
 **Not taken.** A proposer that ignores its own token would cut its block up to an interval early after every rushed parent. Charging the bucket at the block's time would let a proposer backdate its way to more heights.
 
 **Tests.** `TestHonestProposerKeepsItsTurnsAfterALateBlock` and `TestValidatorThatGetsTheParentLateReportsNoHonestOmission` script the schedules, and fail without the fix. They replace two pinned seeds.
-
-## Still open
-
-`late-future-blocks-demote-proposer` (seed 97,770). After a parent from the future, a proposer waits an interval from `heightState.seenAt`, and `handleProposal` still sets that to the time of a deferred proposal's replay.
-Subtracting `messageAge` there ends the failure of the seed and of `TestHonestProposerKeepsItsTurnsAfterLateBlocksFromTheFuture`. It was found after the release's last change of behaviour, and has had no other test.

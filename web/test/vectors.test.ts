@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { Audit, formatJson, parseAnchor, verifyFiles } from "../verifier/index.js";
+import { parseJson } from "../verifier/json.js";
 import { listVectors } from "./cases.js";
 
 await test("the chain id covers a firm's used references", () => {
@@ -21,6 +22,11 @@ await test("the chain id covers a firm's inherited state", () => {
   };
   const successor = genesis.replace('"name": "firm01",', `"name": "firm01", "inherited": ${JSON.stringify(inherited)},`);
   assert.equal(parseAnchor(Buffer.from(successor)).chainId, "dd88f8b6da76f28010f97b05cb2aae6639ace1332aeda5822d0573e985d37286");
+});
+
+await test("refuses a list of empty objects before it holds them", () => {
+  const file = Buffer.from(`{"epoch_proofs":[${"{},".repeat(100_000)}{}]}`);
+  assert.throws(() => parseJson(file), /more elements than a file of this size can hold/);
 });
 
 await test("a seed becomes its BLS key as docs/formats.md says", () => {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -142,4 +143,19 @@ func TestRetiredSetIsConvictedAlthoughAPairUnderAForgedSetIsStronger(t *testing.
 	if 3*convictedCount <= retired.GetCount() {
 		t.Errorf("%d of %d validators are convicted of denying the handover, expected over a third", convictedCount, retired.GetCount())
 	}
+}
+
+// The node has neither height. An honest validator could have signed both commits, if the second's parent had committed in a later round.
+func TestCommitsOfAdjacentHeightsWithABrokenLinkNameTheirSigners(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	cluster.isolate(0)
+	found := cluster.submitProofs(0, cluster.forgeFutureCommit(20), cluster.forgeFutureCommit(21))
+	if !found.Verdict.IsFork {
+		t.Fatalf("got %+v, expected a fork", found.Verdict)
+	}
+	var violation error
+	if len(found.Verdict.Culprits) == 0 {
+		violation = errors.New("the fork has class " + found.Verdict.Class + ", and names nobody")
+	}
+	knownissue.ExpectFailure(t, "broken-parent-link-names-nobody", violation)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -91,6 +92,40 @@ func TestCommitProofOfAnotherBranchNamesItsSigners(t *testing.T) {
 			t.Errorf("the evidence names power %d, expected %d", power, expectedPower)
 		}
 	}
+}
+
+func TestSubmissionThatWaitsForASilentArchiveEndsAndHoldsNoSlot(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	node, client := startEvidenceNode(t, func(n *testNode, _ *Dependencies) {
+		n.serverConfig.changeShares = func(config *fairshare.Config) {
+			config.Lanes[evidenceLane] = fairshare.LaneConfig{SlotCount: 1, AnonymousSlotCount: 1}
+		}
+	})
+	for range 4 {
+		node.commitBatches()
+	}
+	newRequest := func(height uint64) *zuvarov1.SubmitEvidenceRequest {
+		commit := chaintest.Must(callMethod(node.chain.GetCommit, &zuvarov1.GetCommitRequest{Height: height, IncludeProofFile: true}))
+		return &zuvarov1.SubmitEvidenceRequest{ProofFiles: []string{commit.ProofFile}}
+	}
+	prunedRequest, recentRequest := newRequest(1), newRequest(3)
+	started, resumed, result := make(chan struct{}, 16), make(chan struct{}), make(chan error, 1)
+	defer close(resumed)
+	node.store.SetArchive(historygen.SilentArchive(func() {
+		started <- struct{}{}
+		<-resumed
+	}))
+	node.check(node.store.Prune(1))
+	go func() {
+		_, err := callMethod(client.SubmitEvidence, prunedRequest)
+		result <- err
+	}()
+	<-started
+	chaintest.Must(callMethod(client.SubmitEvidence, recentRequest))
+	if len(result) > 0 {
+		t.Error("the proof of a stored height was answered only after that of the pruned one")
+	}
+	expectErrorCode(t, <-result, codeNodeBehind)
 }
 
 func TestBadEvidenceGetsASpecificCode(t *testing.T) {
