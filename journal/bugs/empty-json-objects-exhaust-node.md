@@ -11,6 +11,15 @@ a text that needs more than twice its length plus 256 KiB. The canonical check c
 
 **Not taken.** Counting braces misses `[0,0]` and `[null,null]`, for which the decoder also allocates. Counting all values would refuse the honest list of removed indexes, whose elements have two bytes.
 
-**Cost.** COST_JSON
+**Cost.** A text with over 256 values is read once more; a receipt has fewer, and its check takes the same CPU time (1.31 to 1.32 s for 5,000 before, 1.22 to 1.40 s after). Without that shortcut it took 30% to 90% longer.
+`zuvaro verify` on a busy machine, one run each:
+
+| File | CPU time | Peak memory |
+|---|---|---|
+| 8 MB and 64 MB of `{}` | 0.5 s and 2.6 s | 61 and 172 MiB |
+| The same sizes, with just enough white space to pass the charge | 2.2 s and 15.6 s | 214 and 1,403 MiB |
+| 8 MB with a million small numbers, the most that pass | 3.2 s | 95 MiB |
+
+At first four million numbers passed, and took 8.6 s, so each element now counts as at least 16 bytes.
 
 **Test.** `TestIncompleteListElementsAreRefusedBeforeTheyAreAllocated`, and `refuses a list of empty objects before it holds them` in `web/test`.

@@ -29,6 +29,13 @@ await test("refuses a list of empty objects before it holds them", () => {
   assert.throws(() => parseJson(file), /more elements than a file of this size can hold/);
 });
 
+await test("an account proof's index and count have 32 bits", () => {
+  const readVector = (name: string): string => readFileSync(new URL(`../../vectors/proofs/${name}`, import.meta.url), "utf8");
+  const anchor = parseAnchor(Buffer.from(readVector("genesis.json")));
+  const proof = readVector("valid/account-with-reservation.json").replace(/"account_count": \d+/, `"account_count": ${2 ** 32}`);
+  assert.match(verifyFiles(anchor, Buffer.from(proof)).reason ?? "", /account_count is not an unsigned 32-bit integer/);
+});
+
 await test("a seed becomes its BLS key as docs/formats.md says", () => {
   const text = readFileSync(new URL("../../vectors/proofs/encodings.json", import.meta.url), "utf8");
   const vector = (JSON.parse(text) as { name: string; value: string; bytes: string }[]).find(

@@ -356,8 +356,8 @@ const proofDecoders = {
     account_proof: createObjectDecoder({
       account,
       salt,
-      index: u64,
-      account_count: u64,
+      index: u32,
+      account_count: u32,
       path: createArrayDecoder(hash),
       remainder_hash: hash,
     }),

@@ -1,0 +1,16 @@
+# Conflicting commits of adjacent heights name nobody
+
+**Found by** a model tester of forks. **Open:** no fix is possible without changing what a precommit signs.
+
+**Symptom.** A quorum signs commit proofs of heights h and h + 1, both in round 0. The second names another parent, and omits the member `parent`. A node that has neither height reports `broken_parent_link`, and names nobody.
+
+**Cause.** The two statements do not contradict each other. An honest validator precommits X at h in round 0, sees Y commit in round 1, and precommits Y's child at h + 1.
+
+**Attempt: require `parent`** wherever a proof can have it. That made stored proofs invalid: with the rule, four pairs of the test vectors lost their verdicts. Release 0.5.0 omits the member whenever the node lacks the parent, and so do the
+SDK's reports of a fork. No signed field tells a new proof from a stored one, so a forger would write the old form. A node that refused such a proof would also stop reporting a real fork.
+
+**Why the rule would name nobody more.** The forger then attaches a commit of the other parent in round 1. That pair is amnesia, which names nobody by design.
+
+**What names the signers.** A node that has either height, or that reaches it later, because it keeps both commits; or two receipts.
+
+**Test.** `TestCommitsOfAdjacentHeightsWithABrokenLinkNameTheirSigners`, an expected failure.
