@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
@@ -97,4 +98,50 @@ func TestFeedCursorAdvancesOnlyWhenTheConsumerAcknowledges(t *testing.T) {
 			t.Errorf("the next page is %q, expected only the debit and the credit of FEED-2", output)
 		}
 	}
+}
+
+func TestFeedRestartsBookEveryEntryOnce(t *testing.T) {
+	t.Parallel()
+	cluster, directory := devnettest.Start(t, devnettest.NewInitOptions(t, 1)), t.TempDir()
+	settleRow := func(reference string) {
+		devnettest.Run(t, 0, "transfer", "submit", writeTemporaryFile(t, "payments.csv", paymentHeader+"101,102,1.00,USD,"+reference+",\n"), "--devnet", cluster.Directory)
+	}
+	// Each run has a new link to the cursor file, which does not exist at first.
+	newArguments := func(arguments ...string) []string {
+		link := filepath.Join(t.TempDir(), "link")
+		requireNoError(t, os.Symlink(filepath.Join(directory, "cursor"), link))
+		return append([]string{"feed", "--firm", "firm00", "--json", "--unbooked", "--cursor-file", link, "--devnet", cluster.Directory}, arguments...)
+	}
+	expectEntries := func(expectedExitCode, expectedCount int, arguments ...string) string {
+		t.Helper()
+		output := devnettest.Run(t, expectedExitCode, newArguments(arguments...)...)
+		if count := strings.Count(output.Stdout, `"status":"settled"`); count != expectedCount {
+			t.Errorf("%q delivers %d settled entries, expected %d: %s", arguments, count, expectedCount, output.Stdout)
+		}
+		return output.Stdout
+	}
+	settleRow("FEED-1")
+	storedCursor := findText(t, `next (\S+)`, expectEntries(1, 2, "--exec", `cat; echo "next $ZUVARO_NEXT_CURSOR"; exit 1`))
+	expectEntries(0, 0, "--exec", "cat", "--cursor", storedCursor)
+	expectEntries(0, 0, "--exec", "cat")
+	settleRow("FEED-2")
+	expectEntries(0, 2, "--exec", "cat", "--cursor", storedCursor)
+	expectEntries(2, 0, "--exec", "cat", "--cursor", storedCursor)
+
+	// The output ends once no process of the consumer is left.
+	settleRow("FEED-3")
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		feed := devnettest.NewCommand(t, newArguments("--exec", `cat | (trap '' TERM; echo started; sleep 20; echo booked)`)...)
+		reader, writer, err := os.Pipe()
+		requireNoError(t, err)
+		feed.Stdout, feed.Stderr = writer, writer
+		requireNoError(t, errors.Join(feed.Start(), writer.Close()))
+		_, err = reader.Read(make([]byte, 1))
+		requireNoError(t, errors.Join(err, feed.Process.Signal(signal)))
+		if output, err := io.ReadAll(reader); err != nil || strings.Contains(string(output), "booked") {
+			t.Errorf("after the signal %q the output is %q with the error %v, expected that the consumer ends with the feed", signal, output, err)
+		}
+		_, _ = feed.Wait(), reader.Close()
+	}
+	expectEntries(0, 2, "--exec", "cat")
 }

@@ -29,7 +29,7 @@ type entryReport struct {
 	Counterparty string `json:"counterparty_account"`
 	Firm         string `json:"firm"`
 	Reference    string `json:"reference"`
-	// Status is set unless it is settled, and the entry then has changed no balance.
+	// Status is set with the details. Unless it is settled, the entry has changed no balance.
 	Status      string `json:"status,omitempty"`
 	EndToEndID  string `json:"end_to_end_id,omitempty"`
 	TradeID     string `json:"trade_id,omitempty"`
@@ -52,7 +52,7 @@ type entryFormatter struct {
 }
 
 func addDetailsFlag(command *cobra.Command, hasDetails *bool) {
-	command.Flags().BoolVar(hasDetails, "details", false, "add the CSV columns "+strings.Join(detailColumns, ", "))
+	command.Flags().BoolVar(hasDetails, "details", false, "add the CSV columns "+strings.Join(detailColumns, ", ")+", or the JSON member status")
 }
 
 // listColumns names the cells of formatCells.
@@ -72,7 +72,7 @@ func (f *entryFormatter) newReport(entry *client.Entry) entryReport {
 		Direction: "credit", Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(), Firm: entry.Firm, Reference: entry.Reference,
 		EndToEndID: entry.EndToEndID, TradeID: entry.TradeID,
 	}
-	if entry.Status != client.StatusSettled {
+	if f.hasDetails {
 		report.Status = entry.Status
 	}
 	if !entry.MessageHash.IsZero() {

@@ -18,14 +18,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	cursorFormat     = "zuvaro/feed-cursor/v1"
-	cursorLockSuffix = ".lock"
 	// feedGCPercent saves a third of the CPU. Only three pages are live, so the heap stays near 100 MB.
 	feedGCPercent  = 400
 	feedRetryDelay = time.Second
@@ -35,13 +34,10 @@ const (
 type feedReader struct {
 	clientFlags                  *clientFlags
 	firm                         string
-	cursor                       positionFlag
-	cursorPath                   string
+	cursor                       feedCursor
 	follow, isJSON               bool
 	hasDetails, includesUnbooked bool
 	consumerCommand              string
-	// cursorPrefix is what precedes the position in the cursor file.
-	cursorPrefix string
 }
 
 func newFeedCommand() *cobra.Command {
@@ -62,8 +58,8 @@ A pipe acknowledges nothing, so it is refused. A run fails while another uses th
 	}
 	f.clientFlags = addClientFlags(command, defaultReadTimeout)
 	command.Flags().StringVar(&f.firm, "firm", "", "`NAME` of the firm that owns the accounts")
-	command.Flags().Var(&f.cursor, "cursor", "first position to read (default: the start of the chain)")
-	command.Flags().StringVar(&f.cursorPath, "cursor-file", "", "resume from this `FILE` if it exists, and keep it up to date")
+	command.Flags().StringVar(&f.cursor.flagText, "cursor", "", "first `HEIGHT:INDEX` to read (default: that of --cursor-file, or the start of the chain)")
+	command.Flags().StringVar(&f.cursor.path, "cursor-file", "", "resume from this `FILE` if it exists, and keep it up to date")
 	command.Flags().StringVar(&f.consumerCommand, "exec", "", "pass each page to this shell `COMMAND`, whose exit status 0 advances the cursor")
 	command.Flags().BoolVar(&f.follow, "follow", false, "keep printing new entries, also through outages, until interrupted")
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print one JSON object a line instead of CSV")
@@ -78,7 +74,7 @@ func (f *feedReader) checkDestination(command *cobra.Command) error {
 	if command.Flags().Changed("exec") && strings.TrimSpace(f.consumerCommand) == "" {
 		return errors.New("--exec is empty, which would acknowledge every page unread")
 	}
-	if f.cursorPath != "" && f.consumerCommand == "" && isPipe(command.OutOrStdout()) {
+	if f.cursor.path != "" && f.consumerCommand == "" && isPipe(command.OutOrStdout()) {
 		return errors.New("--cursor-file cannot be used with output to a pipe, which loses entries if its consumer fails; " +
 			"replace `| COMMAND` with `--exec 'COMMAND'`, or append to a file with `>> FILE`")
 	}
@@ -89,13 +85,14 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	if err := f.checkDestination(command); err != nil {
 		return newUsageError(err)
 	}
-	if f.cursorPath != "" {
+	if f.cursor.path != "" {
+		f.cursor.path = outputfile.ResolveLinks(f.cursor.path)
 		// Two runs from one cursor would both print the entries after it.
-		lock, err := vfs.OS{}.Lock(f.cursorPath + cursorLockSuffix)
+		lock, err := vfs.OS{}.Lock(f.cursor.path + cursorLockSuffix)
 		if errors.Is(err, vfs.ErrLocked) {
-			return fmt.Errorf("another run uses --cursor-file %s, so nothing was printed", f.cursorPath)
+			return fmt.Errorf("another run uses --cursor-file %s, so nothing was printed", f.cursor.path)
 		} else if err != nil {
-			return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
+			return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursor.path, err))
 		}
 		defer lock.Close()
 	}
@@ -104,13 +101,12 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	f.cursorPrefix = fmt.Sprintf("%s %s %s ", cursorFormat, clientConfig.Genesis.GetChainID(), f.firm)
 	deliverPage, err := f.openDestination(command)
 	if err != nil {
 		return err
 	}
-	if err := f.loadCursor(); err != nil {
-		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
+	if err := f.cursor.loadCursor(clientConfig.Genesis, f.firm); err != nil {
+		return newUsageError(err)
 	}
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(feedGCPercent))
@@ -118,7 +114,7 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	ctx := command.Context()
 	defer func() {
 		if f.cursor.Height != 0 {
-			command.PrintErrf("Next cursor: %s\n", f.cursor.String())
+			command.PrintErrf("Next cursor: %s\n", f.cursor.formatCursor(f.cursor.Position))
 		}
 	}()
 	readContext, cancelRead := context.WithCancel(ctx)
@@ -136,15 +132,18 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 		case err != nil:
 			return err
 		}
+		if err := f.cursor.checkEntries(page.Entries); err != nil {
+			return newUsageError(err)
+		}
 		isLast := page.IsCurrent && !f.follow
 		if !isLast {
 			waitForPage = f.startRead(readContext, c, page.NextCursor)
 		}
-		if err := deliverPage(page.Entries, positionFlag{page.NextCursor}); err != nil {
+		if err := deliverPage(page.Entries, page.NextCursor); err != nil {
 			return err
 		}
 		f.cursor.Position, hasRead = page.NextCursor, true
-		if err := f.saveCursor(); err != nil || isLast {
+		if err := f.cursor.saveCursor(); err != nil || isLast {
 			return err
 		}
 	}
@@ -160,21 +159,21 @@ func (f *feedReader) startRead(ctx context.Context, c *client.Client, cursor typ
 }
 
 // openDestination returns a function whose success allows the cursor to advance to next.
-func (f *feedReader) openDestination(command *cobra.Command) (func(entries []client.FeedEntry, next positionFlag) error, error) {
+func (f *feedReader) openDestination(command *cobra.Command) (func(entries []client.FeedEntry, next types.Position) error, error) {
 	if f.consumerCommand != "" {
-		return func(entries []client.FeedEntry, next positionFlag) error {
+		return func(entries []client.FeedEntry, next types.Position) error {
 			return f.runConsumer(command, entries, next)
 		}, nil
 	}
 	output := command.OutOrStdout()
-	if _, err := os.Stat(f.cursorPath); err == nil {
+	if _, err := os.Stat(f.cursor.path); err == nil {
 		if output, err = newResumingWriter(output, !f.isJSON); err != nil {
 			return nil, fmt.Errorf("cannot read back the output file, which may hold entries after the cursor; nothing was printed: %w", err)
 		}
 	}
 	writeEntries := f.newEntryWriter(output)
-	return func(entries []client.FeedEntry, _ positionFlag) error {
-		if err := writeEntries(entries); err != nil || f.cursorPath == "" || len(entries) == 0 {
+	return func(entries []client.FeedEntry, _ types.Position) error {
+		if err := writeEntries(entries); err != nil || f.cursor.path == "" || len(entries) == 0 {
 			return err
 		}
 		if err := syncOutput(command.OutOrStdout()); err != nil {
@@ -214,32 +213,4 @@ func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) e
 		}
 		return writer.Flush()
 	}
-}
-
-// loadCursor reads a file of the form "FORMAT CHAIN_ID FIRM HEIGHT:INDEX". The cursor of another firm, or of
-// the chain's predecessor, would skip entries.
-func (f *feedReader) loadCursor() error {
-	if f.cursorPath == "" {
-		return nil
-	}
-	text, err := os.ReadFile(f.cursorPath)
-	if errors.Is(err, os.ErrNotExist) {
-		f.cursor.Height = max(f.cursor.Height, 1)
-		return f.saveCursor() // An unwritable path fails before any entry is printed.
-	}
-	if err != nil {
-		return err
-	}
-	position, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(text)), f.cursorPrefix)
-	if !hasPrefix {
-		return fmt.Errorf("it is for another chain or firm: it has %.180q, expected the prefix %q", text, f.cursorPrefix)
-	}
-	return f.cursor.Set(position)
-}
-
-func (f *feedReader) saveCursor() error {
-	if f.cursorPath == "" {
-		return nil
-	}
-	return vfs.WriteFileAtomically(vfs.OS{}, f.cursorPath, []byte(f.cursorPrefix+f.cursor.String()+"\n"))
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -10,24 +9,16 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// chainTagLength hexadecimal digits of the chain id, and a position, fit in the 35 characters of NtryRef.
-const chainTagLength = 8
-
 // chainTag distinguishes the positions of a chain from those of its predecessors, whose heights it repeats.
 type chainTag struct {
 	// cursorPrefix starts every cursor.
 	cursorPrefix string
-	// entryPrefix starts the identifier of every entry. It is empty on a first chain, and on a successor of protocol 4
-	// or earlier, whose entries a back office may have booked without it.
+	// entryPrefix, which may be empty, starts the identifier of every entry.
 	entryPrefix string
 }
 
 func newChainTag(genesis *types.Genesis) chainTag {
-	tag := chainTag{cursorPrefix: genesis.GetChainID().String()[:chainTagLength] + ":"}
-	if genesis.Version > uint8(types.Protocol4) && slices.ContainsFunc(genesis.Firms, func(firm types.GenesisFirm) bool { return firm.Inherited != nil }) {
-		tag.entryPrefix = tag.cursorPrefix
-	}
-	return tag
+	return chainTag{genesis.GetChainTag(), genesis.GetPositionPrefix()}
 }
 
 func (t chainTag) formatCursor(position types.Position) string {

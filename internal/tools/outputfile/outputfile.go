@@ -159,10 +159,22 @@ func Replace(path string, permissions fs.FileMode, writeContent func(io.Writer) 
 	return vfs.OS{}.SyncDirectory(filepath.Dir(path))
 }
 
-// ResolveLinks returns the target of path, or path itself if it leads to no file.
+// ResolveLinks returns the target of path, which need not exist yet, or path itself if that is no symbolic link.
 func ResolveLinks(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		return target
+	const maxLinkCount = 40 // The limit of Linux, at which opening the path fails.
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if directory, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = directory + target // Join would shorten ".." across a linked directory.
+		}
+		directory, name := filepath.Split(target)
+		if resolved, err := filepath.EvalSymlinks(directory + "."); err == nil {
+			target = filepath.Join(resolved, name)
+		}
+		path = target
 	}
 	return path
 }
