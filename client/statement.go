@@ -22,6 +22,9 @@ import (
 // to the closing balance.
 var ErrInconsistentStatement = errors.New("statement does not add up")
 
+// ErrBeforeGenesis means that a period begins while a predecessor of the chain held the accounts.
+var ErrBeforeGenesis = errors.New("the period begins before the genesis")
+
 // Entry is one debit or credit. A transfer has one of each, at the same position.
 type Entry struct {
 	Position types.Position
@@ -113,6 +116,10 @@ func (l *StatementLine) FormatBalance() string {
 // For a StartTime or an EndTime that has passed, it waits for a block that reaches it.
 // pageSize is the number of outcomes in one request; with 0 it follows the speed of the link.
 func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds StatementRange, pageSize uint32) (*Statement, error) {
+	firstTimeMs := cmp.Or(convertBound(bounds.StartTime), convertBound(bounds.EndTime))
+	if firstTimeMs != 0 && firstTimeMs < int64(c.genesis.Time) && c.genesis.HasPredecessor() {
+		return nil, fmt.Errorf("%w at %s; ask the earlier chain for that part", ErrBeforeGenesis, c.genesis.Time.ToTime().UTC().Format(time.RFC3339Nano))
+	}
 	ownFirm, err := c.findOwnFirm(ctx, id)
 	if err != nil {
 		return nil, err

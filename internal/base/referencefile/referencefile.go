@@ -110,6 +110,12 @@ func (f File) Find(reference string) (use Use, isFound bool) {
 	return use, isFound
 }
 
+// RepeatError is the error of CheckUnused for a use with the identical reference, and with the terms of the query if that has any.
+type RepeatError struct {
+	Use
+	error
+}
+
 // CheckUnused returns an error that describes the use of which the row of query would be a duplicate, if there is one.
 // Without the terms of a use, any row with a lookalike reference counts as its duplicate.
 func (f File) CheckUnused(query types.ReferenceQuery) error {
@@ -118,7 +124,11 @@ func (f File) CheckUnused(query types.ReferenceQuery) error {
 		if use.Status != types.StatusSettled && hasLookalike && lookalikeUse.Status == types.StatusSettled {
 			return fmt.Errorf("%+q is a lookalike of a reference that has %s; itself it has %s", query.Reference, f.describeUse(lookalikeUse), f.describeUse(use))
 		}
-		return fmt.Errorf("%q has %s", query.Reference, f.describeUse(use))
+		err := fmt.Errorf("%q has %s", query.Reference, f.describeUse(use))
+		if !f.lacksTerms && (query.Terms == 0 || (hasLookalike && lookalikeUse == use)) {
+			return &RepeatError{use, err}
+		}
+		return err
 	}
 	if query.Terms == 0 || (!hasLookalike && !f.lacksTerms) {
 		return nil

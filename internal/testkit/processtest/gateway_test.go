@@ -30,8 +30,12 @@ type gatewayProcess struct {
 }
 
 func startGateway(t *testing.T, devnetDirectory, firm string) *gatewayProcess {
-	command := devnettest.NewCommand(t, "gateway", "--devnet", devnetDirectory, "--firm", firm,
-		"--token-file", writeTemporaryFile(t, "tokens", gatewayToken), "--listen", "127.0.0.1:0", "--timeout", devnettest.StartTimeout.String())
+	return startConfiguredGateway(t, "--devnet", devnetDirectory, "--firm", firm)
+}
+
+func startConfiguredGateway(t *testing.T, flags ...string) *gatewayProcess {
+	command := devnettest.NewCommand(t, append([]string{"gateway",
+		"--token-file", writeTemporaryFile(t, "tokens", gatewayToken), "--listen", "127.0.0.1:0", "--timeout", devnettest.StartTimeout.String()}, flags...)...)
 	output, err := command.StdoutPipe()
 	requireNoError(t, err)
 	requireNoError(t, command.Start())

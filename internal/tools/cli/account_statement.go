@@ -65,7 +65,7 @@ has just passed, the command waits for the block that closes the period.`,
 			command.PrintErrf("Provisional: a bound of the period is in the future, so blocks above height %d may change this statement.\n", statement.LastHeight)
 		}
 		if isJSON {
-			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement, bounds)
+			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement, bounds, hasDetails)
 		}
 		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement, bounds, hasDetails)
 	}
@@ -118,7 +118,7 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.
 }
 
 // writeStatementJSON streams one object, so that memory does not grow with the entries.
-func writeStatementJSON(ctx context.Context, output io.Writer, statement *client.Statement, bounds client.StatementRange) error {
+func writeStatementJSON(ctx context.Context, output io.Writer, statement *client.Statement, bounds client.StatementRange, hasDetails bool) error {
 	opening, asset := &statement.Opening, statement.Opening.Asset
 	head, err := json.Marshal(struct {
 		Account        types.AccountID `json:"account,string"`
@@ -137,7 +137,7 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 	if err != nil {
 		return err
 	}
-	writer, separator, formatter := bufio.NewWriter(output), "", new(entryFormatter)
+	writer, separator, formatter := bufio.NewWriter(output), "", entryFormatter{hasDetails: hasDetails}
 	fmt.Fprintf(writer, `%s,"entries":[`, head[:len(head)-1])
 	for line, err := range statement.ReadLines(ctx) {
 		if err != nil {

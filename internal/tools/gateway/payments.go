@@ -129,7 +129,11 @@ func buildTransfer(fields map[string]string, directory *iso20022.Directory, defa
 
 func newPaymentResponse(reference string, result client.Result) response {
 	report, statusCode := paymentReport{Reference: reference, Status: result.Status, IsRepeat: result.IsRepeat}, http.StatusOK
+	earlierStatus, isEarlier := iso20022.FindEarlierStatus(&result)
 	switch outcome := result.GetOutcome(); {
+	case isEarlier:
+		// The status refused is that of a submission, and not of a lookup.
+		report.Status, report.IsRepeat, report.Detail = earlierStatus.String(), result.Status == client.StatusRefused, result.Err.Error()
 	case outcome == nil:
 		if report.Detail, statusCode = fmt.Sprint(result.Err), http.StatusAccepted; result.Status == client.StatusRefused {
 			statusCode = http.StatusConflict
@@ -204,7 +208,9 @@ func (g *gateway) handleReceipt(request *exchange) (response, error) {
 		return response{}, err
 	}
 	result, err := g.Client.GetTransfer(request.Context(), g.Firm, reference)
-	if err != nil {
+	if errors.Is(err, client.ErrReferenceUsed) {
+		return response{}, &requestError{http.StatusNotFound, fmt.Errorf("this chain has no receipt: %w", err)}
+	} else if err != nil {
 		return response{}, err
 	}
 	receipt, err := result.BuildReceiptFile()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -98,7 +99,9 @@ func (g *gateway) handleStatement(request *exchange) (response, error) {
 		return response{}, err
 	}
 	source, err := g.Client.GetStatement(ctx, id, client.StatementRange{StartTime: start, EndTime: end}, 0)
-	if err != nil {
+	if errors.Is(err, client.ErrBeforeGenesis) {
+		return response{}, newBadRequestError("%w", err)
+	} else if err != nil {
 		return response{}, err
 	}
 	statement := iso20022.Statement{

@@ -72,19 +72,24 @@ func (r *messageReader) readCancellationRequest(message *Message) {
 
 // convertCancellation gives a final state only if the payment has a verified end.
 func convertCancellation(payment *client.Result) (state, reason, detail string) {
-	switch outcome := payment.GetOutcome(); {
-	case payment.Status == client.StatusRefused:
+	status := payment.Status
+	switch earlierStatus, isEarlier := FindEarlierStatus(payment); {
+	case isEarlier:
+		status = earlierStatus.String()
+	case status == client.StatusRefused:
 		return rejectedCancellation, "other_payment", fmt.Sprintf("nothing is cancelled: %v", payment.Err)
-	case outcome == nil:
+	case !payment.HasReceipt():
 		return pendingCancellation, "", fmt.Sprintf("the payment has no known outcome, and may still settle; send this request again: %v", payment.Err)
 	case payment.IsOpen():
-		return pendingCancellation, "", fmt.Sprintf("the payment is still %s, and may settle; send this request again: %v", payment.Status, payment.Err)
-	case payment.Status == types.StatusWithdrawn.String():
-		return acceptedCancellation, "", ""
-	case payment.Status == client.StatusSettled:
-		return rejectedCancellation, payment.Status, "the payment is final; ask the payee for a return"
+		return pendingCancellation, "", fmt.Sprintf("the payment is still %s, and may settle; send this request again: %v", status, payment.Err)
 	}
-	return rejectedCancellation, payment.Status, "the payment has failed, and will never settle"
+	switch status {
+	case types.StatusWithdrawn.String():
+		return acceptedCancellation, "", ""
+	case client.StatusSettled:
+		return rejectedCancellation, status, "the payment is final; ask the payee for a return"
+	}
+	return rejectedCancellation, status, "the payment has failed, and will never settle"
 }
 
 // EncodeResolution returns the camt.029 that answers m. It takes the latest result of the payment of each transaction.

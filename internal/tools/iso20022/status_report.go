@@ -84,6 +84,9 @@ func newReasonElement(name string, reason *element, detail string) *element {
 
 func (t *Transaction) newStatusElement(message *Message, result *client.Result) *element {
 	status, reason, detail := convertResult(result)
+	if earlierStatus, isEarlier := FindEarlierStatus(result); isEarlier {
+		status, reason, detail = t.convertEarlierStatus(earlierStatus, message.Purpose)
+	}
 	var position, amount *element
 	if outcome := result.GetOutcome(); outcome != nil && outcome.Action == nil {
 		position = newText("ClrSysRef", FormatPosition(types.Position{Height: result.Height, Index: result.Index}))

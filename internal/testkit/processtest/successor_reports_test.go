@@ -1,0 +1,41 @@
+package processtest
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v003")
+	start := time.Now().UTC().Format(time.RFC3339)
+	c.runOnline(0, "transfer submit %s --agents %s", gatewaySamplePath, gatewayAgentsPath)
+	const failedUETR = "3f2b8c1e-5d47-4a90-b6e3-000000000001"
+	c.runOnline(1, "transfer submit %s", writeTemporaryFile(t, "unfunded.csv", paymentHeader+"101,201,9000000.00,USD,"+failedUETR+",\n"))
+	height := c.getHeight()
+	c.stopNodes("v000", "v001", "v002")
+	genesisPath, _ := c.foundSuccessor("--height " + height)
+	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
+	runCommand(t, 0, "transfer submit %s --config %s", writeTemporaryFile(t, "new.csv", paymentHeader+"101,201,2.00,USD,first,\n"), configPath)
+
+	expectText(t, runCommand(t, 2, "feed --firm firm00 --cursor 9:0 --config %s", configPath), "another chain")
+	runCommand(t, 0, "feed --firm firm00 --cursor %s --config %s", findText(t, `Next cursor: (\S+)`, runCommand(t, 0, "feed --firm firm00 --config %s", configPath)), configPath)
+	expectText(t, runCommand(t, 1, "account statement 101 --start %s --config %s", start, configPath), "earlier chain")
+
+	content, err := os.ReadFile(gatewaySamplePath)
+	requireNoError(t, err)
+	const path = "/v1/messages"
+	g, sample := startConfiguredGateway(t, "--config", configPath, "--agents", gatewayAgentsPath), string(content)
+	g.expectAnswer("/v1/statement?account=101&start="+start, "", "400 Bad", "earlier chain")
+	g.expectAnswer("/v1/notifications?cursor=1:0", "", "400 Bad")
+	findText(t, `<NtryRef>([0-9a-f]{8}):\d+:\d+:D<`, g.expectAnswer("/v1/statement?account=101", "", "200 OK"))
+	g.expectAnswer(path, sample, "<TxSts>ACCC<")
+	g.expectAnswer(path, strings.Replace(sample, "1250.00", "1250.01", 1), "<TxSts>RJCT<", "AM05")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, "")), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(failedUETR, "")), "<TxSts>RJCT<", "AM04")
+	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR, "")), "<TxCxlSts>RJCR<", "<Prtry>settled<")
+	g.expectAnswer("/v1/payments?reference="+failedUETR, "", "200 OK", `"status":"insufficient_funds"`)
+	g.expectAnswer("/v1/receipt?reference="+gatewaySampleUETR, "", "404 Not", "earlier chain")
+}

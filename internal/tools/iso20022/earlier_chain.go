@@ -1,0 +1,34 @@
+package iso20022
+
+import (
+	"errors"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// FindEarlierStatus returns the final status that the payment of result has on a predecessor of the chain, which keeps no receipt of it.
+func FindEarlierStatus(result *client.Result) (status types.Status, isFound bool) {
+	use, isFound := errors.AsType[*referencefile.RepeatError](result.Err)
+	if !isFound {
+		return 0, false
+	}
+	if use.Status.IsInterim() { // No open instruction continues on a successor.
+		return types.StatusExpired, true
+	}
+	return use.Status, true
+}
+
+// convertEarlierStatus is convertResult for the result of FindEarlierStatus.
+func (t *Transaction) convertEarlierStatus(status types.Status, purpose Purpose) (code, reason, detail string) {
+	switch {
+	case status != types.StatusSettled:
+		return "RJCT", reasonCodes[status], status.String() + " on an earlier chain"
+	case purpose == StatusPurpose && t.amount != "":
+		return "PDNG", "", "the UETR has settled on an earlier chain, and only a resend of the payment can be compared with that; send it again"
+	case lacksReturnID(t.Reference):
+		return "PDNG", "", "a return without RtrId has settled on an earlier chain; if this is a further return, give it an RtrId"
+	}
+	return "ACCC", "", ""
+}
