@@ -7,16 +7,16 @@ and nothing outside execution keeps a quorum from convicting an honest validator
 
 ## What needs a new rule or format
 
-| Bug | Rule | State |
-|---|---|---|
-| [Invalid evidence takes an honest bond](bugs/invalid-evidence-takes-honest-bond.md) | Execution verifies each entry | Done |
-| A revoked cycle settles after a new mandate | A mandate covers the cycles since it became valid, and a key the approvals since it got its role | Open |
-| A matched trade admits a mirrored post | A matched trade counts for both firms | Open |
-| Regrouped results hide feed entries | The root covers the division | Open |
-| A raised threshold leaves a row unapproved | The closing step examines such rows again | Open |
-| Trade ids with strokes never match | Sides match by either folded form | Open |
-| A new row overtakes funded rows | It joins the queue | Open |
-| A previewed cancellation reveals trades | `not_found` for a firm that is no party | Open |
+| Bug | Rule |
+|---|---|
+| [Invalid evidence takes an honest bond](bugs/invalid-evidence-takes-honest-bond.md) | Execution verifies each entry |
+| [A revoked cycle settles after a new mandate](bugs/revoked-cycle-settles-after-new-mandate.md) | A mandate covers the cycles since it became valid, and a key the approvals since it got its role |
+| [A matched trade admits a mirrored post](bugs/matched-trade-admits-mirrored-post.md) | A matched trade counts for both firms |
+| [Regrouped results hide feed entries](bugs/regrouped-results-hide-feed-entries.md) | The root covers the division |
+| [A raised threshold leaves a row unapproved](bugs/raised-threshold-leaves-row-unapproved.md) | The closing step examines such rows again |
+| [Trade ids with strokes never match](bugs/stroke-lookalike-trade-never-matches.md) | Sides match by either folded form |
+| [A new row overtakes funded rows](bugs/new-row-overtakes-funded-rows.md) | It joins the queue |
+| [A previewed cancellation reveals trades](bugs/cancel-preview-reveals-trades.md) | `not_found` for a firm that is no party |
 
 These other open bugs were examined for a need of a rule. Protocol 5 can still take one until release 0.6.0.
 

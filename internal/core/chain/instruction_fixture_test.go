@@ -28,7 +28,7 @@ func getEUR(firm types.FirmID) types.AccountID { return getUSD(firm) + 1 }
 
 func getOwner(id types.AccountID) types.FirmID { return types.FirmID(id / accountsPerFirm) }
 
-// settlementChain is a chain of types.Protocol4 that checks the invariants of instructions after each block.
+// settlementChain is a chain of types.Protocol4 or later that checks the invariants of instructions after each block.
 type settlementChain struct {
 	*consortium
 	// isUnchecked omits those checks, for large inputs.
@@ -39,11 +39,15 @@ type settlementChain struct {
 
 // newSettlementChain gives the account with id the opening balance getBalance(id).
 func newSettlementChain(t testing.TB, firmCount int, getBalance func(types.AccountID) types.Amount) *settlementChain {
+	return newSettlementChainOfProtocol(t, types.Protocol5, firmCount, getBalance)
+}
+
+func newSettlementChainOfProtocol(t testing.TB, protocol types.ProtocolVersion, firmCount int, getBalance func(types.AccountID) types.Amount) *settlementChain {
 	accounts := make([]types.Account, accountsPerFirm*firmCount)
 	for id := range types.AccountID(len(accounts)) {
 		accounts[id] = types.Account{ID: id, Firm: getOwner(id), Asset: settlementAssets[id%accountsPerFirm], Balance: getBalance(id)}
 	}
-	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: firmCount, Accounts: accounts, Protocol: types.Protocol4})
+	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: firmCount, Accounts: accounts, Protocol: protocol})
 	fixture.Genesis.Assets = append(fixture.Genesis.Assets, types.GenesisAsset{Asset: settlementAssets[2], Issuer: chaintest.GetFirmName(0)})
 	fixture.ChainID = fixture.Genesis.GetChainID()
 	return &settlementChain{consortium: &consortium{Fixture: fixture, t: t, state: fixture.NewState()}, openReferences: map[firmReference]bool{}}

@@ -33,8 +33,14 @@ func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 func testGroupEnding(t *testing.T, c *consortium, ending ledger.GroupState) {
 	id := c.postGroup(0, newExchange(c.Genesis.Time+7000))
 	c.expectAction(types.StatusApproved, 0, &action.ApproveGroup{Group: id})
-	c.expectAction(types.StatusNotAccountOwner, 2, &action.ApproveGroup{Group: id})
-	c.expectAction(types.StatusNotAccountOwner, 2, &action.WithdrawGroup{Group: id})
+	for _, foreign := range []action.Action{&action.ApproveGroup{Group: id}, &action.WithdrawGroup{Group: id}} {
+		if c.state.GetView().Protocol >= types.Protocol5 {
+			c.expectAction(types.StatusNotFound, 2, foreign)
+			continue
+		}
+		result := c.commitAndReplay(c.signAction(getSigner(2), foreign)) // Its preview has the status of protocol 5.
+		requireEqual(t, "outcomes of a firm that is no party", describeOutcomes(result), fmt.Sprint("r", c.referenceCount, ":not_account_owner"))
+	}
 	c.state = restoreSnapshot(t, c.Fixture, c.state)
 	laterStatus, paidAmount := types.StatusNotPermitted, types.Amount(0)
 	switch ending {

@@ -94,7 +94,7 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	}
 	switch decoded := decoded.(type) {
 	case *action.SetKeys:
-		return e.getFirm().setKeys(decoded.Keys)
+		return e.directory.setKeys(e.getFirm(), decoded.Keys)
 	case *action.SetApprovalThreshold:
 		return e.setApprovalThreshold(ApprovalThreshold{Asset: decoded.Asset, Amount: decoded.Amount})
 	case *action.SetDailyThreshold:

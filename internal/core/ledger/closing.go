@@ -60,6 +60,7 @@ func (e *Execution) closeBlock(blockTime types.Time) {
 	step.expireInstructions()
 	step.releaseInstructions()
 	step.offsetInstructions()
+	step.reviewInstructions()
 	slices.Sort(e.instructions.uncheckedAccounts)
 	e.instructions.uncheckedAccounts = slices.Compact(e.instructions.uncheckedAccounts)
 }

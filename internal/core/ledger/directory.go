@@ -32,6 +32,8 @@ type Directory struct {
 	Stop action.ScheduleStop
 	// passedStops holds the passed stops that Stop has replaced in types.Protocol3.
 	passedStops []action.ScheduleStop
+	// keyGeneration counts the changes of keys in types.Protocol5 that have let a key approve.
+	keyGeneration uint64
 
 	hash types.Hash
 }
@@ -75,6 +77,10 @@ type Firm struct {
 	DefaultAccounts []action.NewAccount
 	// Mandates is in ascending order of account, then house.
 	Mandates []Mandate
+	// keyGrants has each of Keys that has become able to approve in types.Protocol5.
+	keyGrants []keyGrant
+	// reviewSequence is the sequence number from which closingStep.reviewInstructions continues, or 0 if no review is due.
+	reviewSequence uint64
 }
 
 // defaultAccountAllowance keeps one firm from filling every node's memory. Governance can raise it.

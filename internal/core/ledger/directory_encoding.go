@@ -105,10 +105,11 @@ func readEnactedProposal(reader *codec.Reader) EnactedProposal {
 	return EnactedProposal{Hash: types.ReadHash(reader), Deadline: types.ReadTime(reader)}
 }
 
-// These bits are set in the encoded state of a group with areRowsChecked and with isExpiredByUpgrade.
+// These bits are set in the encoded state of a group with areRowsChecked, with isExpiredByUpgrade and with a key generation.
 const (
-	checkedRowsBit   GroupState = 0x80
-	upgradeExpiryBit GroupState = 0x40
+	checkedRowsBit        GroupState = 0x80
+	upgradeExpiryBit      GroupState = 0x40
+	keyGenerationStateBit GroupState = 0x20
 )
 
 func (g *PendingGroup) appendTo(buffer []byte) []byte {
@@ -116,20 +117,22 @@ func (g *PendingGroup) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(buffer, g.Approvals, func(signer *types.Signer, buffer []byte) []byte {
 		return types.AppendPublicKey(&signer.Key, binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)))
 	})
-	buffer = append(buffer, byte(g.state|checkedRowsBit*GroupState(toInteger(g.areRowsChecked))|upgradeExpiryBit*GroupState(toInteger(g.isExpiredByUpgrade))))
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(g.End.Height)), g.End.Index)
+	buffer = append(buffer, byte(g.state|checkedRowsBit*GroupState(toInteger(g.areRowsChecked))|upgradeExpiryBit*GroupState(toInteger(g.isExpiredByUpgrade))|
+		keyGenerationStateBit*GroupState(toInteger(g.hasKeyGeneration()))))
+	return g.appendKeyGeneration(appendPosition(buffer, g.End))
 }
 
 func readPendingGroup(reader *codec.Reader) *PendingGroup {
 	group := &PendingGroup{
 		ID: action.GroupID(types.ReadHash(reader)), Reference: reader.ReadString(types.MaxReferenceLength), PostGroup: action.ReadPostGroup(reader),
-		Approvals: codec.ReadList(reader, math.MaxInt32, func(reader *codec.Reader) types.Signer {
-			return types.Signer{Firm: types.FirmID(reader.ReadUint16()), Key: types.ReadPublicKey(reader)}
-		}),
-		state: GroupState(reader.ReadUint8()), End: types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()},
+		approvalList: approvalList{Approvals: codec.ReadList(reader, math.MaxInt32, readSigner)},
+		state:        GroupState(reader.ReadUint8()), End: types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()},
 	}
 	group.areRowsChecked, group.isExpiredByUpgrade = group.state&checkedRowsBit != 0, group.state&upgradeExpiryBit != 0
-	group.state &^= checkedRowsBit | upgradeExpiryBit
+	if group.state&keyGenerationStateBit != 0 {
+		group.readKeyGeneration(reader)
+	}
+	group.state &^= checkedRowsBit | upgradeExpiryBit | keyGenerationStateBit
 	if group.state > GroupExpired {
 		reader.Fail("group %s has state %d", group.ID, uint8(group.state))
 	}

@@ -27,12 +27,21 @@ var protocol4Fields = append(slices.Clone(protocol3Fields),
 	directoryField{(*Directory).appendMandates, (*Directory).readMandates},
 )
 
+// protocol5Fields also has the state that Protocol5 adds.
+var protocol5Fields = append(slices.Clone(protocol4Fields),
+	directoryField{(*Directory).appendMandateSequences, (*Directory).readMandateSequences},
+	directoryField{(*Directory).appendKeyGrants, (*Directory).readKeyGrants},
+	directoryField{(*Directory).appendReviewSequences, (*Directory).readReviewSequences},
+)
+
 func (d *Directory) getAddedFields() []directoryField {
 	switch {
 	case d.Protocol < types.Protocol3:
 		return nil
 	case d.Protocol == types.Protocol3:
 		return protocol3Fields
+	case d.Protocol == types.Protocol4:
+		return protocol4Fields
 	}
-	return protocol4Fields
+	return protocol5Fields
 }

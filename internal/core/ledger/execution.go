@@ -58,6 +58,7 @@ func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme typ
 		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
 		results: newResults(key, &view.Context),
 	}
+	execution.results.isDivisionSalted = view.Protocol >= types.Protocol5
 	if view.Protocol >= types.Protocol3 {
 		execution.expireGroups()
 		execution.resetDailySums()

@@ -4,14 +4,22 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func isAdminKey(key types.FirmKey) bool { return key.Roles&types.RoleAdmin != 0 }
 
-func (f *Firm) setKeys(changes []types.FirmKey) *Refusal {
+func (d *Directory) setKeys(f *Firm, changes []types.FirmKey) *Refusal {
 	keys := slices.Clone(f.Keys)
+	var grantedKeys []crypto.Ed25519PublicKey
 	for _, change := range changes {
+		canApprove := func(key types.FirmKey) bool {
+			return key.PublicKey == change.PublicKey && key.Roles&approvingRoles != 0
+		}
+		if canApprove(change) && !slices.ContainsFunc(keys, canApprove) && !slices.Contains(grantedKeys, change.PublicKey) {
+			grantedKeys = append(grantedKeys, change.PublicKey)
+		}
 		oldCount := len(keys)
 		keys = slices.DeleteFunc(keys, func(key types.FirmKey) bool { return key.PublicKey == change.PublicKey })
 		if change.Roles != 0 {
@@ -28,6 +36,7 @@ func (f *Firm) setKeys(changes []types.FirmKey) *Refusal {
 		return newRefusal(types.StatusNotPermitted, "firm %q would have no admin key", f.Name)
 	}
 	f.Keys = keys
+	d.recordKeyGrants(f, grantedKeys)
 	return nil
 }
 

@@ -138,7 +138,7 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 	case *action.ReplaceAdminKeys:
 		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal {
 			firm.Keys = slices.DeleteFunc(slices.Clone(firm.Keys), isAdminKey)
-			return firm.setKeys([]types.FirmKey{{PublicKey: change.PublicKey, Roles: types.RoleAdmin}})
+			return d.setKeys(firm, []types.FirmKey{{PublicKey: change.PublicKey, Roles: types.RoleAdmin}})
 		})
 	case *action.SetParameter:
 		if err := d.Parameters.SetValue(change.Name, change.Value); err != nil {
@@ -178,7 +178,7 @@ func (d *Directory) admitFirm(change *action.AdmitFirm) *Refusal {
 		return newRefusal(types.StatusLimitExceeded, "there are %d firms", maxFirms)
 	}
 	d.Firms = append(d.Firms, Firm{ID: types.FirmID(len(d.Firms)), Name: change.Firm, AccountAllowance: defaultAccountAllowance})
-	return d.Firms[len(d.Firms)-1].setKeys(change.Keys)
+	return d.setKeys(&d.Firms[len(d.Firms)-1], change.Keys)
 }
 
 func (d *Directory) setFirmStatus(name string, status FirmStatus) *Refusal {

@@ -99,13 +99,12 @@ type Instruction struct {
 	TradeID      string
 	Counterparty types.FirmID
 	Match        *TradeSide
-	// Approvals holds at most two keys of each firm.
-	Approvals []types.Signer
+	approvalList
 	// EndStatus is 0 while the instruction is open. Then End is the position of the outcome of its first leg.
 	EndStatus types.Status
 	End       types.Position
 
-	// sequence is the age, and the key in the instructionTable.
+	// sequence is the age, and the key in the instructionTable. It is 0 until the instruction is opened.
 	sequence uint64
 	// payloadHash is that of the post of a trade.
 	payloadHash types.Hash

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -49,7 +50,7 @@ func (e *actionExecution) resolvePostedLegs(transfers []types.Transfer, deadline
 // newPost returns the instruction that the action posts, with its signer's approval.
 func (e *actionExecution) newPost(kind InstructionKind, legs []Leg, deadline types.Time) *Instruction {
 	post := &Instruction{Kind: kind, Firm: e.signer.Firm, Reference: e.reference, Position: e.position, Legs: legs, Deadline: deadline, hasID: true}
-	post.Approvals = e.directory.addApproval(nil, e.signer, post.isApprover(post.Firm))
+	post.approvalList = e.directory.addApproval(approvalList{}, e.signer, post.isApprover(post.Firm))
 	return post
 }
 
@@ -66,7 +67,7 @@ func (e *actionExecution) postGroupInstruction(posted *action.PostGroup) *Refusa
 	if !e.directory.isAuthorized(post) {
 		return e.openPost(post)
 	}
-	if refusal := e.settleApprovedRows(post.listTransfers(), post.Approvals); refusal != nil {
+	if refusal := e.settleApprovedRows(post.listTransfers(), post.approvalList); refusal != nil {
 		return refusal
 	}
 	post.sequence = e.editInstructions().takeSequence()
@@ -75,9 +76,9 @@ func (e *actionExecution) postGroupInstruction(posted *action.PostGroup) *Refusa
 }
 
 // settleApprovedRows settles the rows of a posted group in order, or changes nothing.
-func (e *actionExecution) settleApprovedRows(transfers []types.Transfer, approvals []types.Signer) *Refusal {
+func (e *actionExecution) settleApprovedRows(transfers []types.Transfer, approvals approvalList) *Refusal {
 	var approvedFirms []types.FirmID
-	for _, signer := range approvals {
+	for _, signer := range approvals.Approvals {
 		if e.directory.countApprovals(approvals, signer.Firm) >= 2 {
 			approvedFirms = append(approvedFirms, signer.Firm)
 		}
@@ -95,17 +96,23 @@ func (e *actionExecution) settleApprovedRows(transfers []types.Transfer, approva
 	return nil
 }
 
-// checkMirroredPosts refuses post if another party has an open one with the same legs, unless both have trade ids to tell them apart.
+// checkMirroredPosts refuses post, as one of the acting firm, if another party has an open one with the same legs, unless both have trade ids to tell them apart.
 // If each approved the other's, one trade would settle twice.
 func (e *actionExecution) checkMirroredPosts(post *Instruction) *Refusal {
 	rows := post.listSortedRows()
 	for _, party := range post.appendParties(nil) {
-		if party == post.Firm {
+		// A matched trade is also the side of its counterparty, so it counts whichever of the two has posted it.
+		if e.view.Protocol >= types.Protocol5 && post.Kind != TradeInstruction {
+			if trade := e.instructions.findPostWithRows(party, matchedTrade, rows); trade != nil {
+				return newRefusal(types.StatusAlreadyExists, "the open trade %q has the same rows; give a further trade a trade id on both sides", trade.TradeID)
+			}
+		}
+		if party == e.signer.Firm {
 			continue
 		}
-		other := e.instructions.findPostWithRows(party, false, rows)
+		other := e.instructions.findPostWithRows(party, postWithoutTradeID, rows)
 		if other == nil && post.Kind != TradeInstruction {
-			other = e.instructions.findPostWithRows(party, true, rows)
+			other = e.instructions.findPostWithRows(party, unmatchedTrade, rows)
 		}
 		var id *action.GroupID
 		if other != nil {
@@ -122,6 +129,14 @@ func (e *actionExecution) checkMirroredPosts(post *Instruction) *Refusal {
 		}
 	}
 	return nil
+}
+
+// checkJoinedTrade is checkMirroredPosts for the side with which the acting firm matches or affirms trade.
+func (e *actionExecution) checkJoinedTrade(trade *Instruction) *Refusal {
+	if e.view.Protocol < types.Protocol5 {
+		return nil
+	}
+	return e.checkMirroredPosts(trade)
 }
 
 // openPost opens post, and gives the action types.StatusPending.
@@ -182,12 +197,12 @@ func (e *actionExecution) postTradeSide(side *Instruction, isReserving bool) (re
 	if parties := side.appendParties(nil); len(parties) != 2 || side.Counterparty == side.Firm || !slices.Contains(parties, side.Counterparty) {
 		return newRefusal(types.StatusPayeeMismatch, "the accounts belong to the firms %v, expected firm %d and its counterparty %d", parties, side.Firm, side.Counterparty)
 	}
-	if e.instructions.findUnmatchedSide(side.Firm, side.Counterparty, side.TradeID) != nil {
+	if e.instructions.findUnmatchedSide(e.view.Protocol, side.Firm, side.Counterparty, side.TradeID) != nil {
 		return newRefusal(types.StatusAlreadyExists, "trade %q is already posted", side.TradeID)
 	}
-	other := e.instructions.findUnmatchedSide(side.Counterparty, side.Firm, side.TradeID)
+	other := e.instructions.findUnmatchedSide(e.view.Protocol, side.Counterparty, side.Firm, side.TradeID)
 	if other != nil && other.Deadline > e.view.Context.ParentTime && slices.Equal(other.listSortedRows(), side.listSortedRows()) {
-		if refusal = e.checkReservations(side.Legs, nil); refusal == nil {
+		if refusal = cmp.Or(e.checkJoinedTrade(other), e.checkReservations(side.Legs, nil)); refusal == nil {
 			e.matchTrade(other, &TradeSide{Reference: side.Reference, Deadline: side.Deadline, id: side.GetID(), tradeID: side.TradeID, payloadHash: side.payloadHash}, isReserving)
 			e.status = types.StatusPending
 		}
@@ -205,17 +220,17 @@ func (e *actionExecution) postTradeSide(side *Instruction, isReserving bool) (re
 func (e *actionExecution) matchTrade(trade *Instruction, side *TradeSide, isReserving bool) {
 	matched := trade.clone()
 	matched.Match, matched.Legs = side, reserveDebits(trade.Legs, e.signer.Firm, isReserving)
-	matched.Approvals = e.directory.addApproval(trade.Approvals, e.signer, trade.isApprover(e.signer.Firm))
+	matched.approvalList = e.directory.addApproval(trade.approvalList, e.signer, trade.isApprover(e.signer.Firm))
 	e.replaceInstruction(trade, matched)
 }
 
 // affirmTrade ends the acting firm's own side, and matches trade in its place.
 func (e *actionExecution) affirmTrade(trade *Instruction) *Refusal {
-	own := e.instructions.findUnmatchedSide(e.signer.Firm, trade.Firm, trade.TradeID)
+	own := e.instructions.findUnmatchedSide(e.view.Protocol, e.signer.Firm, trade.Firm, trade.TradeID)
 	if own == nil {
 		return newRefusal(types.StatusNotPermitted, "firm %q has no open side of trade %q; post one with the same legs, which uses up the trade id", e.getFirm().Name, trade.TradeID)
 	}
-	if refusal := e.checkPostedDeadline(own.Deadline); refusal != nil {
+	if refusal := cmp.Or(e.checkPostedDeadline(own.Deadline), e.checkJoinedTrade(trade)); refusal != nil {
 		return refusal
 	}
 	e.accounts.reserveAccounts(2 * len(own.Legs))
@@ -298,12 +313,12 @@ func (e *actionExecution) approveInstruction(instruction *Instruction) *Refusal 
 		return refusal
 	}
 	approved := instruction.clone()
-	approved.Approvals = e.directory.addApproval(instruction.Approvals, e.signer, true)
+	approved.approvalList = e.directory.addApproval(instruction.approvalList, e.signer, true)
 	if approved.Kind != PostedGroupInstruction || !e.directory.isAuthorized(approved) {
 		e.replaceInstruction(instruction, approved)
 		return nil
 	}
-	refusal := e.settleApprovedRows(approved.listTransfers(), approved.Approvals)
+	refusal := e.settleApprovedRows(approved.listTransfers(), approved.approvalList)
 	if refusal == nil {
 		e.status = types.StatusSettled
 		e.endInstruction(approved, types.StatusSettled)
@@ -327,6 +342,19 @@ func (e *actionExecution) cancelInstruction(instruction *Instruction) *Refusal {
 	return refusal
 }
 
+// hidesForeignInstructions also holds for a preview before types.Protocol5, because a preview leaves no record of the attempt.
+func (e *actionExecution) hidesForeignInstructions() bool {
+	return e.view.Protocol >= types.Protocol5 || e.preview != nil
+}
+
+// omitForeign returns nil instead of an instruction to which the acting firm is no party, so that its answer is that for an absent one.
+func (e *actionExecution) omitForeign(instruction *Instruction) *Instruction {
+	if instruction != nil && e.hidesForeignInstructions() && !instruction.HasParty(e.signer.Firm) {
+		return nil
+	}
+	return instruction
+}
+
 // executeInstructionAction runs decoded, with payload, if it concerns an instruction and not a PendingGroup.
 func (e *actionExecution) executeInstructionAction(decoded action.Action, payload []byte) (_ *Refusal, isExecuted bool) {
 	if e.view.Protocol < types.Protocol4 {
@@ -340,18 +368,18 @@ func (e *actionExecution) executeInstructionAction(decoded action.Action, payloa
 	case *action.PostCycle:
 		return e.postCycle(decoded), true
 	case *action.ApproveGroup:
-		if instruction := e.instructions.findByID(decoded.Group); instruction != nil {
+		if instruction := e.omitForeign(e.instructions.findByID(decoded.Group)); instruction != nil {
 			return e.approveInstruction(instruction), true
 		}
 	case *action.WithdrawGroup:
-		if instruction := e.instructions.findByID(decoded.Group); instruction != nil {
+		if instruction := e.omitForeign(e.instructions.findByID(decoded.Group)); instruction != nil {
 			return e.cancelInstruction(instruction), true
 		}
 	case *action.CancelInstruction:
-		if group := e.directory.findGroupByReference(decoded.Firm, decoded.Reference); group != nil {
+		if group := e.directory.findGroupByReference(decoded.Firm, decoded.Reference); group != nil && !e.isGroupHidden(group) {
 			return e.withdrawGroup(group.ID), true
 		}
-		return e.cancelInstruction(e.instructions.findByReference(decoded.Firm, decoded.Reference)), true
+		return e.cancelInstruction(e.omitForeign(e.instructions.findByReference(decoded.Firm, decoded.Reference))), true
 	}
 	return nil, false
 }

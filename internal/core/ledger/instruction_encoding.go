@@ -16,6 +16,9 @@ import (
 // sectionInstructionCount is the number of instructions in each section of a snapshot but the last, which has fewer.
 const sectionInstructionCount = 1024
 
+// keyGenerationKindBit is set in the encoded kind if a key generation follows the approvals.
+const keyGenerationKindBit InstructionKind = 0x80
+
 func (i *Instruction) getHash(buffer *[]byte) *types.Hash {
 	if i.hash.IsZero() {
 		*buffer = i.appendTo((*buffer)[:0])
@@ -58,9 +61,10 @@ func readLeg(reader *codec.Reader) Leg {
 
 // appendTo omits Firm and Reference, which are those of the first leg.
 func (i *Instruction) appendTo(buffer []byte) []byte {
-	buffer = appendPosition(binary.AppendUvarint(append(buffer, byte(i.Kind)), i.sequence), i.Position)
+	buffer = append(buffer, byte(i.Kind|keyGenerationKindBit*InstructionKind(toInteger(i.hasKeyGeneration()))))
+	buffer = appendPosition(binary.AppendUvarint(buffer, i.sequence), i.Position)
 	buffer = codec.AppendList(binary.BigEndian.AppendUint64(buffer, uint64(i.Deadline)), i.Legs, (*Leg).appendTo)
-	buffer = codec.AppendBool(codec.AppendList(buffer, i.Approvals, appendSigner), i.hasID)
+	buffer = i.appendKeyGeneration(codec.AppendBool(codec.AppendList(buffer, i.Approvals, appendSigner), i.hasID))
 	if i.Kind == TradeInstruction {
 		buffer = append(appendFirmID(codec.AppendBytes(buffer, i.TradeID), i.Counterparty), i.payloadHash[:]...)
 		if buffer = codec.AppendBool(buffer, i.Match != nil); i.Match != nil {
@@ -81,7 +85,12 @@ func (i *Instruction) appendTo(buffer []byte) []byte {
 func readInstruction(reader *codec.Reader) *Instruction {
 	i := &Instruction{
 		Kind: InstructionKind(reader.ReadUint8()), sequence: reader.ReadUvarint(), Position: readPosition(reader), Deadline: types.ReadTime(reader),
-		Legs: codec.ReadList(reader, types.MaxLegs, readLeg), Approvals: codec.ReadList(reader, 2*types.MaxGroupTransfers, readSigner), hasID: reader.ReadBool(),
+		Legs:         codec.ReadList(reader, types.MaxLegs, readLeg),
+		approvalList: approvalList{Approvals: codec.ReadList(reader, 2*types.MaxGroupTransfers, readSigner)}, hasID: reader.ReadBool(),
+	}
+	if i.Kind&keyGenerationKindBit != 0 {
+		i.Kind &^= keyGenerationKindBit
+		i.readKeyGeneration(reader)
 	}
 	if i.Kind == TradeInstruction {
 		i.TradeID, i.Counterparty, i.payloadHash = reader.ReadString(types.MaxTradeIDLength), types.FirmID(reader.ReadUint16()), types.ReadHash(reader)

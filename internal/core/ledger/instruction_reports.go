@@ -127,7 +127,7 @@ func (l *Ledger) getInstructionsFrom(party *types.FirmID, first uint64, parentTi
 // convertGroup describes group as an instruction. Its End is zero while no outcome shows its expiry.
 func (l *Ledger) convertGroup(group *PendingGroup, parentTime types.Time) *Instruction {
 	poster, state := group.ID.GetPoster(), group.GetState(parentTime)
-	instruction := &Instruction{Kind: PostedGroupInstruction, Firm: poster, Reference: group.Reference, Deadline: group.Deadline, Approvals: group.Approvals, End: group.End, hasID: true}
+	instruction := &Instruction{Kind: PostedGroupInstruction, Firm: poster, Reference: group.Reference, Deadline: group.Deadline, approvalList: group.approvalList, End: group.End, hasID: true}
 	instruction.EndStatus = [...]types.Status{GroupSettled: types.StatusSettled, GroupWithdrawn: types.StatusWithdrawn, GroupExpired: types.StatusExpired}[state]
 	if state == GroupSettled || state == GroupWithdrawn {
 		instruction.End.Index++
@@ -154,11 +154,16 @@ func (l *Ledger) newReport(instruction *Instruction) *InstructionReport {
 		report.Stage = StageQueued
 	case instruction.isUnmatched():
 		report.Stage = StageUnmatched
-		if report.OtherSide = l.instructions.findUnmatchedSide(instruction.Counterparty, instruction.Firm, instruction.TradeID); report.OtherSide != nil {
+		if report.OtherSide = l.instructions.findUnmatchedSide(l.directory.Protocol, instruction.Counterparty, instruction.Firm, instruction.TradeID); report.OtherSide != nil {
 			report.DifferingField = findDifferingField(instruction.listSortedRows(), report.OtherSide.listSortedRows())
 		}
 	}
-	report.MissingFirms = l.directory.listMissingFirms(instruction, new(dailySums))
+	if report.MissingFirms = l.directory.listMissingFirms(instruction, new(dailySums)); report.MissingFirms == nil && report.Stage == StageUnapproved {
+		// It fits a threshold that has changed since, but is not queued. A further approval decides that again.
+		report.MissingFirms = slices.DeleteFunc(instruction.appendParties(nil), func(firm types.FirmID) bool {
+			return !instruction.isApprover(firm) || l.directory.countApprovals(instruction.approvalList, firm) >= 2
+		})
+	}
 	for _, debit := range instruction.appendNetDebits(nil) {
 		account, _ := l.GetAccount(debit.account)
 		if amount := debit.need.add(toWideAmount(account.GetAvailable()).negate()).clamp(); amount > 0 {

@@ -119,7 +119,7 @@ func (e *Execution) decideRows(unit *rowUnit, draft *Instruction, conditions row
 	if shortage := e.findShortage(draft); shortage.isQueued && failedRow < 0 {
 		status, failedRow = types.StatusInsufficientFunds, int(shortage.leg)
 	}
-	if failedRow < 0 || !conditions.canWait {
+	if !conditions.canWait || (failedRow < 0 && (reservingRows != 0 || !e.overtakesFundedInstruction())) {
 		return status, failedRow
 	}
 	markReservedLegs(draft.Legs, reservingRows)
@@ -132,6 +132,18 @@ func (e *Execution) decideRows(unit *rowUnit, draft *Instruction, conditions row
 	return types.StatusWaiting, -1
 }
 
+// overtakesFundedInstruction reports whether the rows that findShortage has just found funded need the balance of an account whose
+// queue has an instruction that fits too. From types.Protocol5 on they then wait, so that the closing step settles the older one first.
+func (e *Execution) overtakesFundedInstruction() bool {
+	return e.view.Protocol >= types.Protocol5 && slices.ContainsFunc(e.buffers.netDebits, func(debit netDebit) bool {
+		if debit.need.clamp() == 0 {
+			return false
+		}
+		account := &e.accounts.resolveAccount(debit.account).accountRecord
+		return account.mayHaveQueue && e.instructions.findQueued(account, uint64(e.getAvailable(account))) != 0
+	})
+}
+
 // openRows opens a copy of draft, which has rows of batch from the outcome at outcomeIndex on.
 func (e *Execution) openRows(draft *Instruction, batch *types.Batch, outcomeIndex int) {
 	instruction := draft.clone()
@@ -141,7 +153,7 @@ func (e *Execution) openRows(draft *Instruction, batch *types.Batch, outcomeInde
 	}
 	instruction.Reference, instruction.Position = instruction.Legs[0].Reference, e.getPosition(outcomeIndex)
 	for _, signer := range batch.Signers {
-		instruction.Approvals = e.directory.addApproval(instruction.Approvals, signer, true)
+		instruction.approvalList = e.directory.addApproval(instruction.approvalList, signer, true)
 		instruction.hasID = instruction.hasID || len(e.directory.Firms[signer.Firm].Thresholds) > 0
 	}
 	e.openInstruction(instruction)

@@ -21,32 +21,10 @@ func (e *Execution) getPosition(outcomeIndex int) types.Position {
 	return types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)}
 }
 
-func (d *Directory) canApprove(signer types.Signer) bool {
-	return d.GetKeyRoles(signer.Firm, signer.Key)&(types.RoleSubmit|types.RoleApprove) != 0
-}
-
-func (d *Directory) countApprovals(approvals []types.Signer, firm types.FirmID) (count int) {
-	for _, signer := range approvals {
-		if signer.Firm == firm && d.canApprove(signer) {
-			count++
-		}
-	}
-	return count
-}
-
-// addApproval returns a copy of approvals without revoked keys, and with signer if isApprover and its firm has fewer than two.
-func (d *Directory) addApproval(approvals []types.Signer, signer types.Signer, isApprover bool) []types.Signer {
-	approvals = slices.DeleteFunc(slices.Clone(approvals), func(other types.Signer) bool { return other == signer || !d.canApprove(other) })
-	if isApprover && d.countApprovals(approvals, signer.Firm) < 2 {
-		approvals = append(approvals, signer)
-	}
-	return approvals
-}
-
 // listMissingFirms returns the firms whose approval instruction lacks: one key, or two above the threshold. sums has the debits that
 // settle before it, and receives its own.
 func (d *Directory) listMissingFirms(instruction *Instruction, sums *dailySums) (missing []types.FirmID) {
-	if instruction.Kind == CycleInstruction && d.countApprovals(instruction.Approvals, instruction.Firm) == 0 {
+	if instruction.Kind == CycleInstruction && d.countApprovals(instruction.approvalList, instruction.Firm) == 0 {
 		return []types.FirmID{instruction.Firm}
 	}
 	for index := range instruction.Legs {
@@ -54,7 +32,7 @@ func (d *Directory) listMissingFirms(instruction *Instruction, sums *dailySums) 
 		if !instruction.needsSignature(leg) || slices.Contains(missing, leg.DebitFirm) {
 			continue
 		}
-		if count := d.countApprovals(instruction.Approvals, leg.DebitFirm); count == 0 || (count == 1 && sums.addLeg(d, leg)) {
+		if count := d.countApprovals(instruction.approvalList, leg.DebitFirm); count == 0 || (count == 1 && sums.addLeg(d, leg)) {
 			missing = append(missing, leg.DebitFirm)
 		}
 	}
@@ -182,7 +160,7 @@ func (e *Execution) checkLeg(instruction *Instruction, index int, blockTime type
 	case isOwn || !leg.HasDebit():
 		return types.StatusSettled
 	}
-	return e.directory.checkMandate(leg.DebitFirm, instruction.Firm, leg.Debit, leg.Amount, blockTime, e.getDay())
+	return e.directory.checkMandate(instruction, leg, blockTime, e.getDay())
 }
 
 // checkSettlement checks accounts, suspensions, mandates, keys and thresholds again. It returns types.StatusSettled, or the status that
@@ -199,8 +177,8 @@ func (e *Execution) checkSettlement(instruction *Instruction, blockTime types.Ti
 	}
 	// A firm that has all of its keys is above its threshold.
 	if slices.ContainsFunc(instruction.Approvals, func(signer types.Signer) bool {
-		return slices.Contains(missing, signer.Firm) && !e.directory.canApprove(signer)
-	}) || e.directory.countApprovals(instruction.Approvals, missing[0]) == 0 {
+		return slices.Contains(missing, signer.Firm) && !e.directory.isApprovalValid(instruction.approvalList, signer)
+	}) || e.directory.countApprovals(instruction.approvalList, missing[0]) == 0 {
 		return types.StatusRevoked
 	}
 	return types.StatusApprovalRequired
@@ -219,7 +197,7 @@ func (e *Execution) moveAmounts(instruction *Instruction) {
 		}
 		if e.accounts.getAccount(leg.Debit).balance -= leg.Amount; !instruction.needsSignature(leg) {
 			e.chargeMandate(leg.DebitFirm, instruction.Firm, leg.Debit, leg.Amount)
-		} else if len(e.directory.Firms[leg.DebitFirm].Thresholds) > 0 && e.directory.countApprovals(instruction.Approvals, leg.DebitFirm) < 2 {
+		} else if len(e.directory.Firms[leg.DebitFirm].Thresholds) > 0 && e.directory.countApprovals(instruction.approvalList, leg.DebitFirm) < 2 {
 			e.addToDailySum(leg.DebitFirm, leg.getPayee(), leg.Asset, leg.Amount)
 		}
 	}

@@ -35,6 +35,8 @@ type InstructionSet struct {
 
 	// These indexes have the keys of getFirmKey. The value in queues is queuePosition.need, and in deadlines 0 if the instruction is queued.
 	queues, deadlines, parties, endedPosts orderedIndex
+	// unapproved has each instruction that isReviewable, under each firm that isApprover.
+	unapproved orderedIndex
 	// lookups has a hash for each reference, for the id, and for what another post is compared with.
 	lookups orderedIndex
 	// reservations has the reserved amount of each account that has one.
@@ -77,8 +79,8 @@ func hashReference(firm types.FirmID, reference string) uint64 {
 	return maphash.String(lookupSeed, reference) + mixBits(uint64(firm))
 }
 
-func hashRows(poster types.FirmID, isTrade bool, sortedRows []action.GroupRow) uint64 {
-	hash := uint64(poster)<<1 | uint64(toInteger(isTrade))
+func hashRows(poster types.FirmID, class postClass, sortedRows []action.GroupRow) uint64 {
+	hash := uint64(poster)<<8 | uint64(class)
 	for _, row := range sortedRows {
 		hash = maphash.Comparable(lookupSeed, [...]uint64{hash, uint64(row.Debit), uint64(row.Credit), uint64(row.Amount)})
 	}
@@ -92,13 +94,36 @@ type tradeKey struct {
 	foldedID string
 }
 
-func getTradeKey(firm, counterparty types.FirmID, tradeID string) tradeKey {
-	return tradeKey{firm, counterparty, string(lookalike.AppendFolded(nil, types.GetTradeReference(0, tradeID)))}
+// listTradeKeys returns the key of the folded form of tradeID, and from types.Protocol5 on that of its extended spelling, if it has one.
+func listTradeKeys(protocol types.ProtocolVersion, firm, counterparty types.FirmID, tradeID string) []tradeKey {
+	forms := lookalike.ListFoldedForms(types.GetTradeReference(0, tradeID))
+	keys := []tradeKey{{firm, counterparty, forms[0]}}
+	if protocol >= types.Protocol5 && forms[1] != forms[0] {
+		keys = append(keys, tradeKey{firm, counterparty, forms[1]})
+	}
+	return keys
 }
 
-// canBeMirrored reports whether the instruction is an open post that another firm may post again instead of approving it.
-func (i *Instruction) canBeMirrored() bool {
-	return i.IsOpen() && i.Kind.IsPost() && i.Kind != CycleInstruction && i.Match == nil
+// postClass says which posts of the same legs an open post excludes.
+type postClass uint8
+
+const (
+	postWithoutTradeID postClass = iota + 1
+	unmatchedTrade
+	matchedTrade
+)
+
+// getPostClass returns 0 unless the instruction is an open post whose legs another firm can post again.
+func (i *Instruction) getPostClass() postClass {
+	switch {
+	case !i.IsOpen() || !i.Kind.IsPost() || i.Kind == CycleInstruction:
+		return 0
+	case i.Kind != TradeInstruction:
+		return postWithoutTradeID
+	case i.Match == nil:
+		return unmatchedTrade
+	}
+	return matchedTrade
 }
 
 // appendLookupHashes appends the distinct hashes under which InstructionSet.lookups has the instruction.
@@ -113,10 +138,12 @@ func (i *Instruction) appendLookupHashes(hashes []uint64) []uint64 {
 		hashes = append(hashes, maphash.Comparable(lookupSeed, i.Match.id))
 	}
 	if i.isUnmatched() {
-		hashes = append(hashes, maphash.Comparable(lookupSeed, getTradeKey(i.Firm, i.Counterparty, i.TradeID)))
+		for _, key := range listTradeKeys(types.Protocol5, i.Firm, i.Counterparty, i.TradeID) { // The index outlasts an upgrade.
+			hashes = append(hashes, maphash.Comparable(lookupSeed, key))
+		}
 	}
-	if i.canBeMirrored() {
-		hashes = append(hashes, hashRows(i.Firm, i.Kind == TradeInstruction, i.listSortedRows()))
+	if class := i.getPostClass(); class != 0 {
+		hashes = append(hashes, hashRows(i.Firm, class, i.listSortedRows()))
 	}
 	slices.Sort(hashes)
 	return slices.Compact(hashes)
@@ -149,9 +176,11 @@ func (s *InstructionSet) editFirm(firm types.FirmID) *firmInstructions {
 	return &s.firms[firm]
 }
 
+func (s *InstructionSet) getNextSequence() uint64 { return firstSequence + s.openedCount }
+
 func (s *InstructionSet) takeSequence() uint64 {
 	s.openedCount++
-	return firstSequence + s.openedCount - 1
+	return s.getNextSequence() - 1
 }
 
 // hasRoom reports whether firm may open an instruction with legCount legs.
@@ -214,6 +243,13 @@ func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
 	}
 	if firm.openLegCount += sign * len(instruction.Legs); instruction.queue.isQueued {
 		s.updateEntry(&s.queues, instruction.getQueueKey(), instruction.queue.need, sign)
+	}
+	if instruction.isReviewable() {
+		for _, party := range instruction.appendParties(make([]types.FirmID, 0, 8)) {
+			if instruction.isApprover(party) {
+				s.updateEntry(&s.unapproved, getFirmKey(party, 0, sequence), 0, sign)
+			}
+		}
 	}
 	for index := range instruction.Legs {
 		if leg := &instruction.Legs[index]; leg.IsReserved {
@@ -315,17 +351,21 @@ func (s *InstructionSet) findByID(id action.GroupID) *Instruction {
 }
 
 // findUnmatchedSide returns the side that firm has open against counterparty with tradeID or a lookalike, or nil.
-func (s *InstructionSet) findUnmatchedSide(firm, counterparty types.FirmID, tradeID string) *Instruction {
-	key := getTradeKey(firm, counterparty, tradeID)
-	return s.findByHash(maphash.Comparable(lookupSeed, key), func(side *Instruction) bool {
-		return side.isUnmatched() && getTradeKey(side.Firm, side.Counterparty, side.TradeID) == key
-	})
+func (s *InstructionSet) findUnmatchedSide(protocol types.ProtocolVersion, firm, counterparty types.FirmID, tradeID string) *Instruction {
+	for _, key := range listTradeKeys(protocol, firm, counterparty, tradeID) {
+		if side := s.findByHash(maphash.Comparable(lookupSeed, key), func(side *Instruction) bool {
+			return side.isUnmatched() && slices.Contains(listTradeKeys(protocol, side.Firm, side.Counterparty, side.TradeID), key)
+		}); side != nil {
+			return side
+		}
+	}
+	return nil
 }
 
-// findPostWithRows returns the oldest unmatched trade side or other open post of poster that has sortedRows, or nil.
-func (s *InstructionSet) findPostWithRows(poster types.FirmID, isTrade bool, sortedRows []action.GroupRow) *Instruction {
-	return s.findByHash(hashRows(poster, isTrade, sortedRows), func(post *Instruction) bool {
-		return post.canBeMirrored() && post.Firm == poster && (post.Kind == TradeInstruction) == isTrade && slices.Equal(post.listSortedRows(), sortedRows)
+// findPostWithRows returns the oldest post of poster that has class and sortedRows, or nil.
+func (s *InstructionSet) findPostWithRows(poster types.FirmID, class postClass, sortedRows []action.GroupRow) *Instruction {
+	return s.findByHash(hashRows(poster, class, sortedRows), func(post *Instruction) bool {
+		return post.getPostClass() == class && post.Firm == poster && slices.Equal(post.listSortedRows(), sortedRows)
 	})
 }
 

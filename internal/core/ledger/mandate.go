@@ -21,6 +21,9 @@ type Mandate struct {
 	// dailySum is the sum of the settled debits on day, which counts as in ApprovalThreshold.
 	day      uint64
 	dailySum types.Amount
+	// firstSequence is that of the first instruction since the mandate last became valid. It covers no older cycle. It is 0 for a
+	// mandate from before types.Protocol5.
+	firstSequence uint64
 }
 
 // IsValidAt reports whether the mandate authorizes a debit in a block with blockTime.
@@ -45,13 +48,14 @@ func (f *Firm) findMandate(house types.FirmID, account types.AccountID) (index i
 	})
 }
 
-// checkMandate returns types.StatusSettled if house may debit amount from the account of owner at now, and otherwise the cause.
-func (d *Directory) checkMandate(owner, house types.FirmID, account types.AccountID, amount types.Amount, now types.Time, day uint64) types.Status {
-	index, isFound := d.Firms[owner].findMandate(house, account)
-	if !isFound || !d.Firms[owner].Mandates[index].IsValidAt(now) {
+// checkMandate returns types.StatusSettled if a mandate covers leg, a debit of cycle, at now, and otherwise the cause.
+func (d *Directory) checkMandate(cycle *Instruction, leg *Leg, now types.Time, day uint64) types.Status {
+	owner := &d.Firms[leg.DebitFirm]
+	index, isFound := owner.findMandate(cycle.Firm, leg.Debit)
+	if !isFound || !owner.Mandates[index].IsValidAt(now) || (cycle.sequence != 0 && cycle.sequence < owner.Mandates[index].firstSequence) {
 		return types.StatusNoMandate
 	}
-	if mandate := &d.Firms[owner].Mandates[index]; amount > mandate.DailyCap-min(mandate.getSumOfDay(day), mandate.DailyCap) {
+	if mandate := &owner.Mandates[index]; leg.Amount > mandate.DailyCap-min(mandate.getSumOfDay(day), mandate.DailyCap) {
 		return types.StatusLimitExceeded
 	}
 	return types.StatusSettled
@@ -90,9 +94,16 @@ func (e *actionExecution) grantMandate(grant *action.GrantMandate) *Refusal {
 	case now >= grant.Expiry:
 		return newRefusal(types.StatusExpired, "the expiry %s has passed", grant.Expiry.ToTime())
 	}
-	firm := e.detachMandates(e.signer.Firm)
+	firm, granted := e.detachMandates(e.signer.Firm), Mandate{GrantMandate: *grant}
+	if e.view.Protocol >= types.Protocol5 {
+		granted.firstSequence = e.instructions.getNextSequence()
+	}
 	if index, isFound := firm.findMandate(grant.House, grant.Account); isFound {
-		firm.Mandates[index].GrantMandate = *grant
+		mandate := &firm.Mandates[index]
+		if !mandate.IsValidAt(now) {
+			mandate.firstSequence = granted.firstSequence
+		}
+		mandate.GrantMandate = *grant
 		return nil
 	}
 	firm.Mandates = slices.DeleteFunc(firm.Mandates, func(other Mandate) bool { return !other.IsValidAt(now) && other.GetDailySum(now) == 0 })
@@ -100,7 +111,7 @@ func (e *actionExecution) grantMandate(grant *action.GrantMandate) *Refusal {
 		return newRefusal(types.StatusLimitExceeded, "firm %q has %d mandates", firm.Name, MaxFirmMandates)
 	}
 	index, _ := firm.findMandate(grant.House, grant.Account)
-	firm.Mandates = slices.Insert(firm.Mandates, index, Mandate{GrantMandate: *grant})
+	firm.Mandates = slices.Insert(firm.Mandates, index, granted)
 	return nil
 }
 
@@ -137,5 +148,22 @@ func (d *Directory) readMandates(reader *codec.Reader) {
 				day: reader.ReadUint64(), dailySum: types.Amount(reader.ReadUint64()),
 			}
 		})
+	}
+}
+
+func (d *Directory) appendMandateSequences(buffer []byte) []byte {
+	for index := range d.Firms {
+		for _, mandate := range d.Firms[index].Mandates {
+			buffer = binary.AppendUvarint(buffer, mandate.firstSequence)
+		}
+	}
+	return buffer
+}
+
+func (d *Directory) readMandateSequences(reader *codec.Reader) {
+	for _, firm := range d.Firms {
+		for index := range firm.Mandates {
+			firm.Mandates[index].firstSequence = reader.ReadUvarint()
+		}
 	}
 }

@@ -37,8 +37,15 @@ func DecodePartialResults(context *types.Context, encodedSlices [][]byte, data [
 			return nil, err
 		}
 	}
+	var unread types.Batch
+	if last := len(batches) - 1; last >= 0 && batches[last].Kind == types.ActionBatch { // deriveDivision reads its payload.
+		lastAction, err := types.DecodeBatch(batches[last].Bytes)
+		if err != nil {
+			return nil, err
+		}
+		unread.Action = lastAction.Action
+	}
 	results, err := decodeResults(context, data, func(yield func(*types.Batch) bool) {
-		var unread types.Batch
 		for _, batch := range batches {
 			if unread.Kind, unread.Transfers = batch.Kind, unreadTransfers[:batch.TransferCount]; !yield(&unread) {
 				return

@@ -33,8 +33,7 @@ type PendingGroup struct {
 	ID        action.GroupID
 	Reference string
 	action.PostGroup
-	// Approvals holds at most two keys of each debited firm.
-	Approvals []types.Signer
+	approvalList
 	// End is the position of the action that settled or withdrew the group. The outcomes of its rows follow it,
 	// except after a withdrawal of protocol 1. For an expiry, it is the position of the first row, or zero until that has one.
 	End types.Position
@@ -69,7 +68,7 @@ func (d *Directory) GetMissingFirms(group *PendingGroup, debitFirms []types.Firm
 		if d.needsTwoKeys(group, debitFirms, row) {
 			neededCount = 2
 		}
-		if d.countApprovals(group.Approvals, firm) < neededCount && !slices.Contains(missing, firm) {
+		if d.countApprovals(group.approvalList, firm) < neededCount && !slices.Contains(missing, firm) {
 			missing = append(missing, firm)
 		}
 	}
@@ -109,11 +108,18 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 	return refusal
 }
 
+// isGroupHidden is the rule of omitForeign for group.
+func (e *actionExecution) isGroupHidden(group *PendingGroup) bool {
+	isOwn := func(id types.AccountID) bool { return e.accounts.resolveAccount(id).firm == e.signer.Firm }
+	return e.hidesForeignInstructions() && group.ID.GetPoster() != e.signer.Firm &&
+		!slices.ContainsFunc(group.Rows, func(row action.GroupRow) bool { return isOwn(row.Debit) || isOwn(row.Credit) })
+}
+
 // updateGroup runs update on a copy of the pending group with id, and stores the copy if it succeeds.
 // The acting firm must be debited by the group or, with isPosterAllowed, be its poster.
 func (e *actionExecution) updateGroup(id action.GroupID, isPosterAllowed bool, update func(*PendingGroup) *Refusal) *Refusal {
 	groups, index := e.directory.findGroup(id)
-	if index < 0 {
+	if index < 0 || e.isGroupHidden(groups[index]) {
 		return newRefusal(types.StatusNotFound, "group %s is not posted, or ended long ago", id)
 	}
 	group := *groups[index]
@@ -151,14 +157,14 @@ func (e *actionExecution) withdrawGroup(id action.GroupID) *Refusal {
 // Otherwise the action gets unsettledStatus.
 func (e *actionExecution) addApproval(group *PendingGroup, unsettledStatus types.Status) *Refusal {
 	debitFirms := e.getDebitFirms(group.Rows)
-	group.Approvals = e.directory.addApproval(group.Approvals, e.signer, slices.Contains(debitFirms, e.signer.Firm))
+	group.approvalList = e.directory.addApproval(group.approvalList, e.signer, slices.Contains(debitFirms, e.signer.Firm))
 	if len(e.directory.GetMissingFirms(group, debitFirms)) > 0 {
 		if e.view.Protocol >= types.Protocol2 {
 			e.status = unsettledStatus
 		}
 		return nil
 	}
-	if refusal := e.settleApprovedRows(group.getTransfers(), group.Approvals); refusal != nil {
+	if refusal := e.settleApprovedRows(group.getTransfers(), group.approvalList); refusal != nil {
 		return refusal
 	}
 	e.appendGroupRows(group, types.StatusSettled)

@@ -20,6 +20,8 @@ type Replay struct {
 	indexes []int32
 	// changedAccounts has a bit for each record index, which is set if the replay has written that record.
 	changedAccounts []uint64
+	// queueAccounts holds the accounts with mayHaveQueue that the current block has changed.
+	queueAccounts []types.AccountID
 }
 
 // BeginReplay starts a replay that must end at lastHeight. After any error of it, the ledger is unusable.
@@ -30,7 +32,10 @@ func (l *Ledger) BeginReplay(lastHeight types.Height) *Replay {
 // ApplyResults applies the results of the block that execution was begun for, and returns the
 // directory after its batches. The caller passes that, after convictions and cutoff, to SetDirectory.
 func (r *Replay) ApplyResults(execution *Execution, results *Results, blockTime types.Time) (*Directory, error) {
-	r.entries = r.entries[:0]
+	r.entries, r.queueAccounts = r.entries[:0], r.queueAccounts[:0]
+	if len(results.batches) == 0 { // The execution has expired the groups, which deriveDivision cannot tell from posts.
+		results.setClosingIndex(min(execution.results.GetOutcomeCount(), results.GetOutcomeCount()))
+	}
 	for batchIndex, batch := range results.GetBatches() {
 		first, count := results.GetRangeAt(batchIndex)
 		statuses := results.statuses[first : first+count]
@@ -155,8 +160,8 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 // closeBlock executes the closing step again, because results do not hold the queue positions and cursors.
 func (r *Replay) closeBlock(execution *Execution, results *Results, blockTime types.Time) (err error) {
 	if execution.instructions.HasOpenInstructions() {
-		// The execution has not seen which accounts the block's rows have credited.
-		execution.editInstructions().uncheckedAccounts = execution.instructions.listQueueAccounts()
+		// The overlay of the closing step does not show which accounts the block's batches have changed.
+		execution.editInstructions().uncheckedAccounts = slices.Concat(execution.instructions.uncheckedAccounts, r.queueAccounts)
 		err = r.repeatStep(execution, results.getClosingIndex(), func() error {
 			execution.closeBlock(blockTime)
 			return nil
@@ -185,7 +190,12 @@ func (r *Replay) repeatStep(execution *Execution, effectIndex int, step func() e
 	return nil
 }
 
-func (r *Replay) markChanged(index uint32) { r.changedAccounts[index/64] |= 1 << (index % 64) }
+func (r *Replay) markChanged(index uint32) {
+	r.changedAccounts[index/64] |= 1 << (index % 64)
+	if record := &r.ledger.accounts.records[index]; record.mayHaveQueue {
+		r.queueAccounts = append(r.queueAccounts, record.id)
+	}
+}
 
 // Finish updates the account tree and builds the window's table.
 func (r *Replay) Finish() error {

@@ -16,11 +16,13 @@ const saltSize = len(types.Salt{})
 // Results are the outcomes of one block, in order. They are immutable and safe for concurrent use.
 // Only statuses and effects are held; the rest of each outcome is in the block.
 type Results struct {
-	// saltKey derives each salt that no types.RowSaltSeed does: the AES encryption of its 128-bit index.
+	// saltKey derives each salt that no types.RowSaltSeed does: the AES encryption of getSaltDomain and its index.
 	saltKey       saltKey
 	getSaltCipher func() cipher.Block
 	isOfProtocol4 bool
-	batches       []*types.Batch
+	// isDivisionSalted is set from types.Protocol5 on, which the context does not show. It matters only if hasEffects.
+	isDivisionSalted bool
+	batches          []*types.Batch
 	// firstIndexes[i] is the index of the first outcome of batches[i].
 	firstIndexes []uint32
 	statuses     []types.Status

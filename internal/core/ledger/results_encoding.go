@@ -21,12 +21,17 @@ const (
 	// closingResultsVersion is expiryResultsVersion with the outcomes of the closing step after the effects. Only results with such
 	// outcomes use it.
 	closingResultsVersion = 4
+	// saltedDivisionPrefix precedes version 1, 2 or 4 in results of types.Protocol5 that have effects.
+	saltedDivisionPrefix = 5
 )
 
 // Encode returns what DecodeResults needs besides the block: the salt key, the effects,
 // and each status other than settled with the number of settled outcomes before it.
 func (r *Results) Encode() []byte {
 	buffer := r.appendSubtreeRoots(nil)
+	if r.isDivisionSalted && r.hasEffects() {
+		buffer = append(buffer, saltedDivisionPrefix)
+	}
 	versionOffset := len(buffer)
 	buffer = append(append(buffer, resultsVersion), r.saltKey[:]...)
 	if count := r.getExpiredRowCount(); count > 0 || len(r.closing) > 0 {
@@ -85,6 +90,7 @@ func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 func decodeResults(context *types.Context, data []byte, batches iter.Seq[*types.Batch]) (*Results, error) {
 	results, err := codec.Decode(data, func(reader *codec.Reader) *Results {
 		subtreeCount := len(readSubtreeRoots(reader))
+		isDivisionSalted := reader.SkipPrefix(saltedDivisionPrefix)
 		hasClosing := reader.SkipPrefix(closingResultsVersion)
 		hasExpiredRows := hasClosing || reader.SkipPrefix(expiryResultsVersion)
 		if !hasExpiredRows {
@@ -108,12 +114,16 @@ func decodeResults(context *types.Context, data []byte, batches iter.Seq[*types.
 		if subtreeCount > 0 && (!results.hasSubtreeRoots() || subtreeCount != crypto.CountSubtrees(len(results.statuses))) {
 			reader.Fail("results have %d subtree roots for %d outcomes", subtreeCount, len(results.statuses))
 		}
+		if results.isDivisionSalted = isDivisionSalted; isDivisionSalted && !results.hasEffects() {
+			reader.Fail("results have the prefix %d, and no effect", saltedDivisionPrefix)
+		}
 		results.readStatuses(reader)
 		return results
 	})
 	if err != nil {
 		return nil, fmt.Errorf("decode results of height %d: %w", context.Height, err)
 	}
+	results.deriveDivision()
 	return results, nil
 }
 

@@ -44,7 +44,7 @@ func (r *Results) appendSaltRange(salts []byte, hasher *types.OutcomeHasher, ind
 			}
 		}
 		salts = appendSalts(salts, hasher.Finish())
-		salts = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(salts, 0), uint64(index))
+		salts = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(salts, r.getSaltDomain(batchIndex, index)), uint64(index))
 		r.getSaltCipher().Encrypt(salts[len(salts)-saltSize:], salts[len(salts)-saltSize:])
 		index++
 	}

@@ -20,6 +20,10 @@ func (d *Directory) WithProtocol(protocol types.ProtocolVersion) *Directory {
 	case types.Protocol4:
 		next.Parameters.MaxBlockWork = types.DefaultMaxBlockWork
 		next.expireGroupsAtUpgrade()
+	case types.Protocol5:
+		for firm := range types.FirmID(len(next.Firms)) {
+			next.requestReview(firm)
+		}
 	}
 	return next.seal()
 }

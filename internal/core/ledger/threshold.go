@@ -124,6 +124,7 @@ func (e *Execution) resetDailySums() {
 			if threshold.IsDaily && threshold.day != e.getDay() {
 				detached := e.detachThreshold(types.FirmID(index), threshold.Asset)
 				detached.day, detached.dailySum = e.getDay(), 0
+				e.directory.requestReview(types.FirmID(index))
 			}
 		}
 	}
@@ -145,5 +146,6 @@ func (e *actionExecution) setApprovalThreshold(threshold ApprovalThreshold) *Ref
 	if threshold.Amount < types.MaxAmount {
 		firm.Thresholds = append(firm.Thresholds, threshold)
 	}
+	e.directory.requestReview(firm.ID)
 	return nil
 }

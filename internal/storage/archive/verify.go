@@ -356,7 +356,13 @@ func hasCertifiedResults(committed *store.Committed, executed *chain.Result) boo
 		return true
 	}
 	results, err := ledger.DecodeResults(committed.Block, committed.Results)
-	return err == nil && results.GetRoot() == committed.NextContext.ResultsRoot
+	if err != nil || results.GetRoot() != committed.NextContext.ResultsRoot {
+		return false
+	}
+	// The root of a block from before protocol 5 does not cover where the closing step starts.
+	closingIndex, _ := results.GetClosingRange()
+	executedIndex, _ := executed.Results.GetClosingRange()
+	return closingIndex == executedIndex
 }
 
 // hasInvalidEvidence reports whether a signature in the evidence of an executed block fails.

@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
@@ -41,8 +42,10 @@ type comparison struct {
 	unreplayed []*chain.Result
 }
 
-func newComparison(seed uint64) *comparison {
-	c := &comparison{fixture: chaintest.NewFixture(chaintest.Options{FirmCount: 3 + int(seed%3)}), random: rand.New(rand.NewPCG(seed, 0))}
+func newComparison(seed uint64) *comparison { return newComparisonOfProtocol(seed, types.Protocol5) }
+
+func newComparisonOfProtocol(seed uint64, protocol types.ProtocolVersion) *comparison {
+	c := &comparison{fixture: chaintest.NewFixture(chaintest.Options{FirmCount: 3 + int(seed%3), Protocol: protocol}), random: rand.New(rand.NewPCG(seed, 0))}
 	c.state, c.follower, c.model = c.fixture.NewState(), c.fixture.NewState(), ledgermodel.NewChain(c.fixture.Genesis, c.fixture.Accounts)
 	c.generator = NewGenerator(Options{
 		Accounts: c.fixture.Accounts, Lifetime: lifetime, ReferencePrefix: "s-", AllowsCosigning: true,
@@ -101,9 +104,13 @@ func (c *comparison) drawBlock() *types.Block {
 	return newBlock(batches...)
 }
 
-func (c *comparison) compareBlock() error {
-	block := c.drawBlock()
+func (c *comparison) compareBlock() error { return c.compareGivenBlock(c.drawBlock()) }
+
+func (c *comparison) compareGivenBlock(block *types.Block) error {
 	result := chaintest.CommitBlock(c.state, block)
+	if encoded := result.Results.Encode(); !bytes.Equal(chaintest.Must(ledger.DecodeResults(block, encoded)).Encode(), encoded) {
+		return fmt.Errorf("the decoded results of height %d have another division than the executed ones", block.GetHeight())
+	}
 	replayed := ledgermodel.NewBlock(&block.Header, result.Results.GetBatches(), result.Results.GetOutcomes())
 	c.blocks, c.unreplayed = append(c.blocks, replayed), append(c.unreplayed, result)
 	if err := c.model.ReplayBlock(replayed); err != nil {
@@ -172,6 +179,36 @@ func TestLedgerAgreesWithTheSettlementModel(t *testing.T) {
 	for _, path := range expectedPaths {
 		if counts[path] == 0 && !t.Failed() {
 			t.Errorf("no seed took the path %q", path)
+		}
+	}
+}
+
+// upgradeToProtocol5 commits the vote, and a marked block with random batches.
+func (c *comparison) upgradeToProtocol5() error {
+	view := c.state.GetView()
+	proposal := c.fixture.NewProposal("upgrade", nil, &action.ScheduleStop{Height: view.GetHeight() + 1, Upgrade: types.Protocol5Upgrade})
+	vote := c.fixture.SignAction(chaintest.GetSigners(0)[0], view.GetHeight()-1, "upgrade", proposal)
+	if err := c.compareGivenBlock(chaintest.NewBlock(view, []*types.Batch{vote})); err != nil {
+		return err
+	}
+	defer c.model.StartProtocol5()
+	return c.compareGivenBlock(c.drawBlock().WithUpgradeMarker())
+}
+
+func TestLedgerAgreesWithTheSettlementModelAcrossTheUpgradeToProtocol5(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		c := newComparisonOfProtocol(seed, types.Protocol4)
+		var err error
+		for index := 0; index < blockCount && err == nil; index++ {
+			if index == 2*blockCount/3 {
+				err = c.upgradeToProtocol5()
+			} else {
+				err = c.compareBlock()
+			}
+		}
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }

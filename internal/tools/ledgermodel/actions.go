@@ -103,11 +103,15 @@ func (r *actionReplay) listPostFailures(i *instruction) []types.Status {
 	return appendIf(failures, r.isQueueFull(i), types.StatusQueueFull)
 }
 
-// isMirrored reports whether another firm has an open post with the legs of i, which are not both sides of trades.
+// isMirrored reports whether a firm other than the signer's has an open post with the legs of i, which are not both sides of trades.
 func (r *actionReplay) isMirrored(i *instruction) bool {
 	return slices.ContainsFunc(r.open, func(other *instruction) bool {
 		isPost := other.kind == postKind || other.kind == postedGroupKind || (other.kind == tradeKind && i.kind != tradeKind)
-		return isPost && other.getOwner() != i.getOwner() && other.deadline > r.block.ParentTime && haveSameLegs(i, other)
+		isOfOtherFirm := other.getOwner() != r.signer.Firm
+		if other.kind == tradeKind && !other.isUnmatched {
+			isOfOtherFirm = r.isProtocol5
+		}
+		return isPost && isOfOtherFirm && other.deadline > r.block.ParentTime && haveSameLegs(i, other)
 	})
 }
 
@@ -204,6 +208,9 @@ func (r *actionReplay) replayCycle(post *action.PostCycle) {
 
 // isApplicable consumes a refusal unless i is open, has its deadline ahead, and isAllowed.
 func (r *actionReplay) isApplicable(i *instruction, failures []types.Status, isAllowed func() bool) bool {
+	if r.isProtocol5 && i != nil && i.getOwner() != r.signer.Firm && !i.hasParty(r.signer.Firm) {
+		return !r.expectRefusal(append(failures, types.StatusNotFound))
+	}
 	// The model does not count a firm's costly actions in a block.
 	failures = appendIf(failures, i != nil && i.kind == cycleKind && r.peekOutcome().Status == types.StatusLimitExceeded, types.StatusLimitExceeded)
 	return !r.expectRefusal(appendIf(failures, i == nil || i.deadline <= r.block.ParentTime || !isAllowed(), inapplicableStatuses...))

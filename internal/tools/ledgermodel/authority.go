@@ -15,6 +15,8 @@ type firm struct {
 	name        string
 	roles       map[crypto.Ed25519PublicKey]types.Roles
 	isSuspended bool
+	// isReviewDue says that a threshold, or the day of a daily one, has changed since the last closing step.
+	isReviewDue bool
 	thresholds  map[types.Asset]*limit
 }
 
@@ -134,7 +136,7 @@ func (c *Chain) listMandateFailures(legs []leg, now types.Time) (failures []type
 		if !l.isMandated() {
 			continue
 		}
-		if granted := c.mandates[mandateKey{l.Firm, l.Transfer.Debit}]; granted == nil || granted.expiry <= now {
+		if granted := c.mandates[mandateKey{l.Firm, l.Transfer.Debit}]; granted == nil || granted.expiry <= now || l.isMandateVoid {
 			failures = append(failures, types.StatusNoMandate)
 		} else if c.isAboveLimit(legs[index:], 0) {
 			failures = append(failures, types.StatusLimitExceeded)
@@ -149,6 +151,10 @@ func (c *Chain) applyAdministration(firmID types.FirmID, value action.Action) {
 	switch value := value.(type) {
 	case *action.SetKeys:
 		for _, key := range value.Keys {
+			const approvingRoles = types.RoleSubmit | types.RoleApprove
+			if c.isProtocol5 && acting.roles[key.PublicKey]&approvingRoles == 0 && key.Roles&approvingRoles != 0 {
+				c.voidApprovals(types.Signer{Firm: firmID, Key: key.PublicKey})
+			}
 			acting.roles[key.PublicKey] = key.Roles
 		}
 	case *action.SetApprovalThreshold:
@@ -169,6 +175,9 @@ func (c *Chain) applyAdministration(firmID types.FirmID, value action.Action) {
 			c.fail(AuthorityRule, "firm %d granted a mandate for account %d of another firm", firmID, value.Account)
 		} else if c.mandates[key] == nil {
 			c.mandates[key] = new(mandate)
+		}
+		if c.isProtocol5 && c.mandates[key].expiry <= c.block.ParentTime {
+			c.voidMandate(key)
 		}
 		c.mandates[key].amount, c.mandates[key].isDaily, c.mandates[key].expiry = value.DailyCap, true, value.Expiry
 	case *action.RevokeMandate:
@@ -194,6 +203,7 @@ func (c *Chain) applyChange(change action.Change) {
 }
 
 func (f *firm) setThreshold(asset types.Asset, amount types.Amount, isDaily bool) {
+	f.isReviewDue = true
 	if f.thresholds[asset] == nil || !isDaily {
 		f.thresholds[asset] = new(limit)
 	}

@@ -47,7 +47,7 @@ func (e *RuleError) Error() string {
 	return fmt.Sprintf("outcome %d of height %d breaks the rule %s: %s", e.Position.Index, e.Position.Height, e.Rule, e.Detail)
 }
 
-// Block is what a chain committed at one height of protocol 4.
+// Block is what a chain committed at one height of protocol 4 or 5.
 type Block struct {
 	Height           types.Height
 	ParentTime, Time types.Time
@@ -88,6 +88,9 @@ type Chain struct {
 	// Counts says how often each path was taken.
 	Counts map[string]int
 
+	isProtocol5 bool
+	// day is that of the last block's parent.
+	day           types.Time
 	interval      types.Time
 	clockDrift    types.Time
 	accounts      map[types.AccountID]*account
@@ -116,8 +119,8 @@ type account struct {
 func NewChain(genesis *types.Genesis, accounts []types.Account) *Chain {
 	c := &Chain{
 		Uses: map[Key]*Use{}, Counts: map[string]int{}, interval: types.Time(genesis.Parameters.BlockIntervalMs),
-		clockDrift: types.Time(genesis.Parameters.MaxClockDriftMs),
-		accounts:   map[types.AccountID]*account{}, mandates: map[mandateKey]*mandate{}, batchIDs: map[types.Hash]bool{},
+		clockDrift: types.Time(genesis.Parameters.MaxClockDriftMs), isProtocol5: genesis.Version >= uint8(types.Protocol5),
+		accounts: map[types.AccountID]*account{}, mandates: map[mandateKey]*mandate{}, batchIDs: map[types.Hash]bool{},
 		foldedUses: map[Key][]types.ReferenceQuery{}, settledTrades: map[tradeKey]bool{},
 		openByKey: map[Key]*instruction{}, openByID: map[action.GroupID]*instruction{},
 	}
@@ -156,6 +159,7 @@ func (c *Chain) ReplayBlock(block *Block) (err error) {
 		}
 	}()
 	c.block, c.outcomeIndex = block, 0
+	c.requestDailyReviews()
 	for _, batch := range block.Batches {
 		c.replayBatch(batch)
 	}
@@ -198,12 +202,15 @@ func describeOutcome(o types.Outcome) string {
 }
 
 func (c *Chain) isUsed(firm types.FirmID, query types.ReferenceQuery) bool {
-	return slices.ContainsFunc(c.foldedUses[Key{firm, lookalike.Fold(query.Reference)}], query.IsDuplicateOf)
+	forms := lookalike.ListFoldedForms(query.Reference)
+	return slices.ContainsFunc(slices.Concat(c.foldedUses[Key{firm, forms[0]}], c.foldedUses[Key{firm, forms[1]}]), query.IsDuplicateOf)
 }
 
 func (c *Chain) addLookalikeKey(firm types.FirmID, query types.ReferenceQuery) {
-	key := Key{firm, lookalike.Fold(query.Reference)}
-	c.foldedUses[key] = append(c.foldedUses[key], query)
+	forms := lookalike.ListFoldedForms(query.Reference)
+	for _, form := range slices.Compact(forms[:]) {
+		c.foldedUses[Key{firm, form}] = append(c.foldedUses[Key{firm, form}], query)
+	}
 }
 
 // expectFirstOutcome is expectOutcome for an outcome that can use a reference.

@@ -43,6 +43,9 @@ func (c *Chain) replayClosingStep() {
 	if c.checkBalances(r.setLegs); r.isWithinBudget {
 		r.checkProgress()
 	}
+	if legCount > 0 {
+		c.reviewInstructions()
+	}
 }
 
 func (r *closingReplay) canSettle(i *instruction) bool {

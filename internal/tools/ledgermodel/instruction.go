@@ -25,6 +25,8 @@ type leg struct {
 	// debit and credit are nil for an unknown account, and for the absent side of a cycle's position.
 	debit, credit *account
 	isReserved    bool
+	// isMandateVoid says that the mandate under which the cycle was opened has ended.
+	isMandateVoid bool
 }
 
 func (l leg) isMandated() bool {
@@ -32,12 +34,19 @@ func (l leg) isMandated() bool {
 }
 
 type tradeKey struct {
-	lowFirm, highFirm types.FirmID
-	foldedID          string
+	lowFirm, highFirm    types.FirmID
+	foldedID, extendedID string
 }
 
 func newTradeKey(poster types.FirmID, post *action.PostInstruction) tradeKey {
-	return tradeKey{min(poster, post.Counterparty), max(poster, post.Counterparty), lookalike.Fold(post.TradeID)}
+	forms := lookalike.ListFoldedForms(post.TradeID)
+	return tradeKey{min(poster, post.Counterparty), max(poster, post.Counterparty), forms[0], forms[1]}
+}
+
+// isSameTrade reports whether sides with the two keys match.
+func (c *Chain) isSameTrade(left, right tradeKey) bool {
+	return left.lowFirm == right.lowFirm && left.highFirm == right.highFirm &&
+		(left.foldedID == right.foldedID || (c.isProtocol5 && left.extendedID == right.extendedID))
 }
 
 type instruction struct {

@@ -93,7 +93,7 @@ func (c *Chain) decideRows(i *instruction) (status types.Status, failedIndex int
 			return status, index
 		}
 	}
-	if status, failedIndex = c.checkLimitsAndNetFunds(i.legs); failedIndex < 0 || !canWait {
+	if status, failedIndex = c.checkLimitsAndNetFunds(i.legs); !canWait || (failedIndex < 0 && !c.isBehindOlderInstruction(i)) {
 		return status, failedIndex
 	}
 	if index := findUnreservableLeg(i.legs, asksForReservation); index >= 0 {

@@ -20,7 +20,7 @@ func (r *actionReplay) newReferenceOutcome(reference string, hash types.Hash) ty
 // findOpenSide returns the unmatched side of firm for trade whose deadline is ahead, or nil.
 func (r *actionReplay) findOpenSide(firm types.FirmID, trade tradeKey) *instruction {
 	for _, i := range r.open {
-		if i.isUnmatched && i.getOwner() == firm && i.trade == trade && i.deadline > r.block.ParentTime {
+		if i.isUnmatched && i.getOwner() == firm && r.isSameTrade(i.trade, trade) && i.deadline > r.block.ParentTime {
 			return i
 		}
 	}
@@ -36,7 +36,9 @@ func (r *actionReplay) replayPost(post *action.PostInstruction) {
 	if post.TradeID != "" {
 		i.kind, i.isUnmatched, i.trade = tradeKind, true, newTradeKey(firm, post)
 	}
-	failures := appendIf(r.listPostFailures(i), r.isMirrored(i), types.StatusAlreadyExists)
+	first := r.findOpenSide(post.Counterparty, i.trade)
+	isMatch := i.kind == tradeKind && first != nil && haveSameLegs(first, i)
+	failures := appendIf(r.listPostFailures(i), (r.isProtocol5 || !isMatch) && r.isMirrored(i), types.StatusAlreadyExists)
 	failures = appendIf(failures, i.kind == tradeKind && !isBetweenFirms(i, firm, post.Counterparty), types.StatusPayeeMismatch)
 	if r.expectRefusal(appendIf(failures, findUnreservableLeg(i.legs, isReserved) >= 0, types.StatusInsufficientFunds)) {
 		return
@@ -44,7 +46,7 @@ func (r *actionReplay) replayPost(post *action.PostInstruction) {
 	if r.acceptPost(i, types.StatusPending); i.kind == tradeKind {
 		i.references = []types.Outcome{r.newReferenceOutcome(types.GetTradeReference(post.Counterparty, post.TradeID), r.hash)}
 		r.expectFirstOutcome(i.references[0])
-		if first := r.findOpenSide(post.Counterparty, i.trade); first != nil && haveSameLegs(first, i) {
+		if isMatch {
 			r.Counts["trade matched"]++
 			first.references, first.deadline = append(first.references, r.newReferenceOutcome(r.reference, r.hash)), min(first.deadline, i.deadline)
 			first.secondID = i.id
@@ -77,6 +79,7 @@ func (r *actionReplay) replayAffirmation(first *instruction, failures []types.St
 	r.name = "affirmation"
 	own := r.findOpenSide(r.signer.Firm, first.trade)
 	if own != nil {
+		failures = appendIf(failures, r.isProtocol5 && r.isMirrored(first), types.StatusAlreadyExists)
 		releaseReservations(own.legs)
 		failures = appendIf(failures, findUnreservableLeg(first.legs, r.selectReservedDebits(own.reserves)) >= 0, types.StatusInsufficientFunds)
 		setReservations(own.legs, r.selectReservedDebits(own.reserves))

@@ -1,0 +1,216 @@
+package chain_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// runInBothProtocols runs check on a chain of protocol 4, whose blocks must keep their outcomes, and on one of protocol 5.
+// Each account has 100. selectExpected returns its argument for the protocol of the run.
+func runInBothProtocols(t *testing.T, check func(c *settlementChain, selectExpected func(inProtocol4, inProtocol5 string) string)) {
+	for index, protocol := range []types.ProtocolVersion{types.Protocol4, types.Protocol5} {
+		t.Run(fmt.Sprint("protocol ", protocol), func(t *testing.T) {
+			check(newChainOfProtocol(t, protocol), func(inProtocol4, inProtocol5 string) string { return []string{inProtocol4, inProtocol5}[index] })
+		})
+	}
+}
+
+func newChainOfProtocol(t *testing.T, protocol types.ProtocolVersion) *settlementChain {
+	return newSettlementChainOfProtocol(t, protocol, 4, func(types.AccountID) types.Amount { return 100 })
+}
+
+// signFunding pays 100 from firm 3 to the USD account of firm.
+func (c *settlementChain) signFunding(firm types.FirmID) *types.Batch {
+	return c.signRows(newRow(getUSD(3), getUSD(firm), 100, "funds", types.OptionalFields{}))
+}
+
+func (c *settlementChain) signWaitingRow(reference string, amount types.Amount) *types.Batch {
+	return c.signRows(newRow(getUSD(0), getUSD(1), amount, reference, waitFields))
+}
+
+func TestNewMandateRevivesNoCycle(t *testing.T) {
+	for name, isRecordDeleted := range map[string]bool{"kept record": false, "deleted record": true} {
+		t.Run(name, func(t *testing.T) {
+			runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+				c.commit(c.signMandate(getUSD(1), 1000, farDeadline), c.signSmallCycle("wrong", 150))
+				c.commit(c.signAs(1, "revoke", &action.RevokeMandate{Account: getUSD(1)}))
+				if isRecordDeleted {
+					c.commit(c.signMandate(getEUR(1), 1000, farDeadline))
+				}
+				c.commit(c.signMandate(getUSD(1), 1000, farDeadline), c.signSmallCycle("right", 140))
+				c.commit(c.signMandate(getUSD(1), 2000, farDeadline)) // A renewal keeps its cycles.
+				c.expectOutcomes(selectExpected("funds:settled | wrong:settled wrong:settled",
+					"funds:settled | wrong:no_mandate wrong:no_mandate right:settled right:settled"), c.signFunding(1))
+			})
+		})
+	}
+}
+
+func TestMandateThatWasRevokedBeforeTheUpgradeRevivesNoCycle(t *testing.T) {
+	c := newChainOfProtocol(t, types.Protocol4)
+	c.commit(c.signMandate(getUSD(1), 1000, farDeadline), c.signSmallCycle("wrong", 150), c.signAs(1, "revoke", &action.RevokeMandate{Account: getUSD(1)}))
+	c.UpgradeToProtocol5(c.state)
+	c.commit(c.signMandate(getUSD(1), 1000, farDeadline))
+	c.expectOutcomes("funds:settled | wrong:no_mandate wrong:no_mandate", c.signFunding(1))
+}
+
+func TestRestoredKeyRevivesNoApproval(t *testing.T) {
+	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+		const keyNumber = 100
+		setRoles := func(roles types.Roles) {
+			c.commit(c.signAction(getSigner(0), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(keyNumber, roles)}}))
+		}
+		queueRow := func(reference string) {
+			body := c.newBody(types.TransferBatch, []types.Transfer{newRow(getUSD(0), getUSD(1), 150, reference, waitFields)})
+			c.expectOutcomes(reference+":waiting", c.SignBody(body, chaintest.Signer{KeyNumber: keyNumber}))
+		}
+		setRoles(types.RoleSubmit)
+		queueRow("before")
+		setRoles(0)
+		setRoles(types.RoleSubmit)
+		queueRow("after")
+		setRoles(types.RoleApprove) // The key stays able to approve.
+		c.expectOutcomes(selectExpected("funds:settled | before:settled", "funds:settled | before:revoked after:settled"), c.signFunding(0))
+	})
+}
+
+func TestRestoredKeyApprovesALegacyGroupAgain(t *testing.T) {
+	c := newConsortiumOfProtocol(t, types.Protocol3)
+	post := &action.PostGroup{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{
+		{Debit: 0, Credit: 1, Amount: 1, Asset: chaintest.USD}, {Debit: 1, Credit: 0, Amount: 2, Asset: chaintest.USD},
+	}}
+	batch := c.signAction(getSigner(0), post)
+	approval := &action.ApproveGroup{Group: post.GetID(0, batch.ActionReference)}
+	c.expectBatch(types.StatusPending, batch)
+	c.UpgradeToProtocol4(c.state)
+	c.UpgradeToProtocol5(c.state)
+	c.expectAction(types.StatusNotFound, 2, approval)
+	c.expectAction(types.StatusNotFound, 2, &action.CancelInstruction{Reference: batch.ActionReference})
+	for _, roles := range []types.Roles{types.RoleAdmin, types.AllRoles} {
+		c.expectAction(types.StatusSettled, 0, &action.SetKeys{Keys: []types.FirmKey{newFirmKey(0, roles)}})
+	}
+	c.expectAction(types.StatusApproved, 1, approval)
+	c.expectAction(types.StatusSettled, 0, approval)
+}
+
+func TestLegsOfAMatchedTradeAreNotPostedAgain(t *testing.T) {
+	post := &action.PostInstruction{Rows: newTradeLegs(500), Deadline: farDeadline}
+	for firm := range types.FirmID(2) {
+		runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+			c.commit(c.signAs(0, "buy", newSide(0, "T-1", 500)), c.signAs(1, "sell", newSide(1, "T-1", 500)))
+			c.expectOutcomes("buy-2:pending trade/1/T-2:pending", c.signAs(0, "buy-2", newSide(0, "T-2", 500)))
+			c.commit(c.signAs(0, "cancel", &action.CancelInstruction{Reference: "buy-2"}))
+			c.expectOutcomes(selectExpected("post:pending", "post:already_exists"), c.signAs(firm, "post", post))
+		})
+	}
+}
+
+func TestTradeIsNotJoinedBesideAPostOfItsLegs(t *testing.T) {
+	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+		c.commit(c.signAs(0, "buy", newSide(0, "T-1", 500)), c.signAs(0, "buy-2", newSide(0, "T-2", 500)), c.signAs(1, "sell-2", newSide(1, "T-2", 400)),
+			c.signAs(0, "post", &action.PostInstruction{Rows: newTradeLegs(500), Deadline: farDeadline}))
+		c.expectOutcomes(selectExpected("sell:pending trade/0/T-1:pending", "sell:already_exists"), c.signAs(1, "sell", newSide(1, "T-1", 500)))
+		c.expectOutcomes(selectExpected("affirm:approved sell-2:superseded sell-2:superseded", "affirm:already_exists"), c.signApproval(1, "affirm", c.getReport(0, "buy-2")))
+	})
+}
+
+func TestSidesMatchAcrossStrokesAndLigatures(t *testing.T) {
+	for _, ids := range [][2]string{{"NØ-1", "NO-1"}, {"NO-1", "NØ-1"}, {"Æ-1", "ae-1"}} {
+		runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+			c.commit(c.signAs(0, "buy", newSide(0, ids[0], 10)), c.signAs(1, "sell", newSide(1, ids[1], 10)))
+			requireEqual(c.t, "stage", c.getReport(0, "buy").Stage.String(), selectExpected("unmatched", "ended"))
+		})
+	}
+}
+
+func TestLookalikeSidesFromBeforeTheUpgradeCanBeAffirmed(t *testing.T) {
+	c := newChainOfProtocol(t, types.Protocol4)
+	c.commit(c.signAs(0, "buy", newSide(0, "NØ-1", 10)), c.signAs(1, "sell", newSide(1, "NO-1", 10)))
+	c.UpgradeToProtocol5(c.state)
+	c.commit(c.signApproval(1, "affirm", c.getReport(0, "buy")))
+	c.expectBalance(getUSD(0), 90)
+}
+
+func TestRowSettlesAfterItsThresholdIsRemoved(t *testing.T) {
+	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+		c.commit(c.signAs(0, "limit", &action.SetApprovalThreshold{Asset: chaintest.USD, Amount: 10}), c.signWaitingRow("row", 50))
+		c.commit(c.signAs(0, "no-limit", &action.SetApprovalThreshold{Asset: chaintest.USD, Amount: types.MaxAmount}))
+		report := c.getReport(0, "row")
+		requireEqual(c.t, "stage and missing firms", fmt.Sprint(report.Stage, report.MissingFirms), selectExpected("unapproved [0]", "queued []"))
+		if c.state.GetView().Protocol == types.Protocol4 {
+			c.expectOutcomes("")
+			c.UpgradeToProtocol5(c.state)
+			c.expectOutcomes("")
+		}
+		c.expectOutcomes("| row:settled")
+	})
+}
+
+func TestNewDayQueuesOnlyTheRowsThatFitTheDailyThresholdTogether(t *testing.T) {
+	const millisecondsPerDay = 24 * 60 * 60 * 1000
+	c := newFundedChain(t, 1000)
+	c.commit(c.signAs(0, "limit", &action.SetDailyThreshold{Asset: chaintest.USD, Amount: 100}), c.signWaitingRow("today", 100))
+	for index, amount := range []types.Amount{60, 60, 40} {
+		c.commit(c.signRows(newRow(getUSD(0), getUSD(1), amount, fmt.Sprint("row-", index), types.OptionalFields{CanWait: true, Deadline: 5 * millisecondsPerDay})))
+	}
+	for _, expected := range []string{"| row-0:settled row-2:settled", "| row-1:settled"} {
+		c.commitAfter(millisecondsPerDay)
+		c.expectOutcomes("")
+		c.expectOutcomes(expected)
+	}
+}
+
+func TestReviewOfManyRowsContinuesInLaterBlocks(t *testing.T) {
+	const rowCount, firmBudget = 10_000, 8192
+	c := newFundedChain(t, 2*rowCount)
+	c.commit(c.signAs(0, "limit", &action.SetApprovalThreshold{Asset: chaintest.USD, Amount: 1}))
+	rows := make([]types.Transfer, rowCount)
+	for index := range rows {
+		rows[index] = newRow(getUSD(0), getUSD(1), 2, fmt.Sprint("row-", index), waitFields)
+	}
+	c.isUnchecked = true
+	c.commit(c.signRows(rows[:4000]...), c.signRows(rows[4000:8000]...), c.signRows(rows[8000:]...))
+	c.commit(c.signAs(0, "raise", &action.SetApprovalThreshold{Asset: chaintest.USD, Amount: 2}))
+	c.state = restoreSnapshot(t, c.Fixture, c.state)
+	requireEqual(t, "rows that the first review has queued", c.commit().Results.GetOutcomeCount(), firmBudget)
+	c.commit()
+	c.expectBalance(getUSD(0), 0)
+}
+
+func TestNewWaitingRowLeavesTheFundsToOlderRowsThatFit(t *testing.T) {
+	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+		c.commit(c.signWaitingRow("large", 500), c.signWaitingRow("old", 150))
+		c.expectOutcomes("small:settled", c.signWaitingRow("small", 10))
+		c.expectOutcomes(selectExpected("funds:settled new:settled last:settled", "funds:settled new:waiting last:waiting | old:settled last:settled"),
+			c.signFunding(0), c.signWaitingRow("new", 100), c.signWaitingRow("last", 40))
+	})
+}
+
+func TestFirmThatIsNoPartyCannotTellWhetherAnInstructionExists(t *testing.T) {
+	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+		side := newSide(0, "T-1", 10)
+		probes := []action.Action{
+			&action.CancelInstruction{Reference: "trade/1/T-1"}, &action.WithdrawGroup{Group: side.GetID(0, "buy")}, &action.ApproveGroup{Group: side.GetID(0, "buy")},
+		}
+		previewProbes := func() (refusals []ledger.Refusal) {
+			for _, probe := range probes {
+				batch := c.signAs(2, "probe", probe)
+				preview, _ := c.state.PreviewAction(batch.Signers[0], batch.ActionReference, batch.Action)
+				refusals = append(refusals, *preview.Refusal)
+			}
+			return refusals
+		}
+		refusalsWithoutTrade := previewProbes()
+		c.commit(c.signAs(0, "buy", side))
+		requireEqual(c.t, "previews", fmt.Sprint(previewProbes()), fmt.Sprint(refusalsWithoutTrade))
+		for _, probe := range probes {
+			status := c.commit(c.signAction(getSigner(2), probe)).Results.GetOutcome(0).Status
+			requireEqual(c.t, "status", status.String(), selectExpected("not_account_owner", "not_found"))
+		}
+	})
+}

@@ -1,0 +1,16 @@
+# A new waiting row took the funds of older rows
+
+**Found by.** A model tester of the settlement functions.
+
+**How it showed.** A payment funded 60,000 waiting rows exactly. A later row with `wait` settled at once, and 1,000 older ones stayed.
+
+**Cause.** A row with `wait` looked only at the balance, and older rows are released at the end of a block, within a budget.
+
+**Fix.** From protocol 5 on, such a row waits if an instruction that is queued at one of its debit accounts fits that account. The closing step then settles them by age, often in the same block.
+
+**Other attempts and limits.** A row without `wait`, or with `reserve`, still takes what is available. An instruction with several debit accounts is queued at one that was short, and holds back rows only there.
+Holding them back at all of its accounts would let a counterparty's unfunded trade force every row of a firm through the queue.
+
+**Cost.** One index lookup for a row with `wait` on an account with a queue. Behind a funded backlog, such rows share its budget of 8,192 legs a block.
+
+**Test.** `TestNewWaitingRowLeavesTheFundsToOlderRowsThatFit`.
