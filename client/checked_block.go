@@ -87,13 +87,7 @@ func (s *blockSelector) refreshLineage(block *provenBlock) {
 // fetchLinkedBlock returns the block of height once it is in the lineage, or one from minHeight on that is there first.
 func (s *blockSelector) fetchLinkedBlock(ctx context.Context, minHeight, height types.Height) (block *provenBlock, err error) {
 	askAnyNode := func(send func(context.Context, *node) (*provenBlock, error)) (*provenBlock, error) {
-		return request[*provenBlock]{getCandidates: s.pool.getAllNodes, send: func(ctx context.Context, n *node) (*provenBlock, error) {
-			answer, err := send(ctx, n)
-			if err != nil {
-				return nil, demoteRefusal(n.convertError(err))
-			}
-			return answer, nil
-		}}.fetchAnswer(ctx, s.pool)
+		return request[*provenBlock]{getCandidates: s.pool.getAllNodes, send: send}.fetchAnswer(ctx, s.pool)
 	}
 	if block = s.chain.getBlock(height); block == nil {
 		if block, err = askAnyNode(func(ctx context.Context, n *node) (*provenBlock, error) { return s.chain.fetchCommit(ctx, n, height) }); err != nil {

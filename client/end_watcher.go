@@ -50,6 +50,7 @@ func (c *Client) WaitForEnds(ctx context.Context, results []Result) error {
 
 // FindEnds is WaitForEnds without the wait: a result stays open if its instruction had not ended when the call began.
 func (c *Client) FindEnds(ctx context.Context, results []Result) error {
+	var firstErr error
 	references := map[*firm][]string{}
 	for index := range results {
 		if result := &results[index]; !result.IsOpen() {
@@ -59,10 +60,9 @@ func (c *Client) FindEnds(ctx context.Context, results []Result) error {
 		} else if latest, err := fetchLatestResult(ctx, c, result.GetOutcome()); err == nil {
 			*result = result.replaceByEnd(latest)
 		} else {
-			return err
+			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	var firstErr error
 	for f := range references {
 		ends, _, err := f.ends.fetchEnds(ctx, references[f])
 		for index := range results {

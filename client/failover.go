@@ -34,6 +34,8 @@ type request[T any] struct {
 	workTime time.Duration
 	// failsWithoutHistory ends the retries once every candidate has said that it lacks the history.
 	failsWithoutHistory bool
+	// trustsRefusals lets runPass end with the refusal of a single node. Otherwise a refusal proves nothing, whichever call of send got it.
+	trustsRefusals bool
 	// isCostly makes each hedge delay add one node instead of doubling their number: a slow answer is more often an overload.
 	isCostly bool
 	// ownFirm is that of the quorum, if the request has one.
@@ -89,6 +91,15 @@ func addLastError(cause, lastErr error) error {
 
 // runPass returns the first successful answer of one pass over the candidates.
 func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err error) {
+	if send := r.send; !r.trustsRefusals {
+		r.send = func(ctx context.Context, n *node) (T, error) {
+			value, err := send(ctx, n)
+			if err != nil {
+				err = demoteRefusal(n.convertError(err))
+			}
+			return value, err
+		}
+	}
 	refusalCount, isAnswered := 0, false
 	timeoutErr := r.askCandidates(ctx, pool, func(pendingNodes []*node) bool { return len(pendingNodes) == 0 }, func(answer answer[T]) passAction {
 		if isAnswered = true; answer.err == nil || errors.Is(answer.err, ErrNotFound) {

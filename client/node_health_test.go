@@ -191,3 +191,19 @@ func checkFirstComparison(t *testing.T, links map[int]nodeLink) {
 		}
 	})
 }
+
+func TestRefusalOfOneNodeEndsOnlyARequestThatTrustsIt(t *testing.T) {
+	for _, trustsRefusals := range []bool{false, true} {
+		faulty, honest := new(node), new(node)
+		pool := &nodePool{nodes: []*node{faulty, honest}, minHedgeDelay: time.Hour}
+		read := request[*node]{getCandidates: pool.getAllNodes, trustsRefusals: trustsRefusals, send: func(_ context.Context, n *node) (*node, error) {
+			if n == faulty {
+				return nil, fmt.Errorf("follow the epochs: %w", &NodeError{Code: zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND})
+			}
+			return n, nil
+		}}
+		if answering, err := read.fetchAnswer(t.Context(), pool); (answering == honest) == trustsRefusals || errors.Is(err, ErrNotFound) != trustsRefusals {
+			t.Errorf("with trustsRefusals %t, the honest node answered: %t, and the error is %v", trustsRefusals, answering == honest, err)
+		}
+	}
+}

@@ -20,7 +20,9 @@ const historyReadTime = time.Second
 // A use on an earlier chain alone has no receipt here, and gives ErrReferenceUsed with its status.
 func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (Result, error) {
 	firmID, isKnown := c.findFirmID(firmName)
-	isProven := func(result Result) bool { return isKnown && isOnlyAnswer(result.GetOutcome()) }
+	isProven := func(result Result) bool {
+		return isKnown && isOnlyAnswer(result.GetOutcome(), c.firms[firmName] != nil)
+	}
 	result, err := c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference}, isProven, func(result *Result) bool {
 		outcome := result.GetOutcome()
 		return outcome.GetReference() == reference && outcome.Status.UsesReference() && (!isKnown || outcome.Firm == firmID)
@@ -40,9 +42,10 @@ func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (R
 }
 
 // isOnlyAnswer reports whether a lookup of the reference of outcome can have no other true result. An action shares
-// its reference with the outcomes that follow from it, such as the rows of a posted group.
-func isOnlyAnswer(outcome *types.Outcome) bool {
-	return outcome.Kind == types.TransferOutcome && !outcome.Status.IsInterim() && outcome.GroupIndex == 0 && (outcome.GroupSize == 0 || outcome.Status == types.StatusSettled)
+// its reference with the outcomes that follow from it, such as the rows of a posted group. Only the owner of the reference gets the first of those.
+func isOnlyAnswer(outcome *types.Outcome, isOwner bool) bool {
+	return outcome.Kind == types.TransferOutcome && !outcome.Status.IsInterim() && outcome.GroupIndex == 0 &&
+		(outcome.GroupSize == 0 || (isOwner && outcome.Status == types.StatusSettled))
 }
 
 // reportUnsettledGroup replaces the status of an action of protocol 1, in which a group that is only posted has "settled".

@@ -103,6 +103,6 @@ func runUnconfirmedRead[T any](ctx context.Context, c *Client, read request[T]) 
 	}
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
-	read.getCandidates = func() []*node { return nodes }
+	read.getCandidates, read.trustsRefusals = func() []*node { return nodes }, true
 	return read.fetchAnswer(ctx, c.pool)
 }

@@ -88,7 +88,7 @@ func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 			}
 			response, err := n.Ledger.GetReceipts(ctx, call)
 			if err != nil {
-				return nil, demoteRefusal(n.convertError(err))
+				return nil, err
 			}
 			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, claims)
 		},

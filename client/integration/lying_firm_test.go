@@ -565,3 +565,23 @@ func TestOneFirmCannotRefuseAnActionWithTheReceiptOfItsEffect(t *testing.T) {
 		t.Errorf("the rerun gives %q and error %v, expected %q", actual, err, expected)
 	}
 }
+
+func TestPayerCannotShowThePayeeAnotherLeg(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	payer := c.newClient(1)
+	post := &action.PostInstruction{Deadline: newPostGroup().Deadline, Rows: []action.GroupRow{{Debit: 1, Credit: 2, Amount: 9, Asset: usd}, {Debit: 1, Credit: 0, Amount: 1, Asset: usd}}}
+	_, err := payer.ExecuteAction(ctx, getFirmName(1), "invoice", post)
+	c.requireSuccess(err)
+	firstLeg, err := client.RunAuthorizedRead(ctx, payer, 0, &zuvarov1.GetTransferRequest{Firm: getFirmName(1), Reference: "invoice"}, readTransfer)
+	c.requireSuccess(err)
+	f := c.startLyingFirm(c.loadFirmConfig().Keys[0], readCase{"invoice", new(zuvarov1.GetTransferResponse), func(ctx context.Context, reader *client.Client) (string, error) {
+		result, err := reader.GetTransfer(ctx, getFirmName(1), "invoice")
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprint(result.GetOutcome().Transfer.Amount), nil
+	}})
+	if actual, err := f.readWithLie(ctx, newReplayLie("the first leg", firstLeg)); err != nil || actual != "1" {
+		t.Errorf("the payee reads the amount %q (error: %v), expected its own leg of 1", actual, err)
+	}
+}

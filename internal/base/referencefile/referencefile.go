@@ -125,6 +125,9 @@ func (f File) CheckUnused(query types.ReferenceQuery) error {
 			return fmt.Errorf("%+q is a lookalike of a reference that has %s; itself it has %s", query.Reference, f.describeUse(lookalikeUse), f.describeUse(use))
 		}
 		err := fmt.Errorf("%q has %s", query.Reference, f.describeUse(use))
+		if !f.lacksTerms && query.Terms != 0 && !hasLookalike {
+			return fmt.Errorf("this row has not executed, because its reference was used with other content: %w", err)
+		}
 		if !f.lacksTerms && (query.Terms == 0 || (hasLookalike && lookalikeUse == use)) {
 			return &RepeatError{use, err}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -76,10 +77,14 @@ func (g *gate) logPanic(request *http.Request) {
 func (g *gate) identifyTenant(request *http.Request) fairshare.Tenant {
 	if tokens, err := credential.ParseHeader(request.Header.Get("Authorization")); err == nil && len(tokens) > 0 {
 		token, err := g.tokens.verifyToken(tokens[0])
+		var identified caller
 		switch {
-		case err != nil || g.checkClaims(request.Context(), token.claims) != nil || g.addRights(new(caller), token) != nil:
+		case err != nil || g.checkClaims(request.Context(), token.claims) != nil || g.addRights(&identified, token) != nil:
 		case token.claims.Firm == "":
 			return fairshare.Tenant{Name: fmt.Sprintf("(auditor %.8s)", token.key)}
+		case identified.firmKeys[0].initialRoles&types.RoleAdmin == 0:
+			// A stolen key must not use up the share of the key that revokes it.
+			return fairshare.Tenant{Name: token.claims.Firm + " (no admin role)"}
 		default:
 			return fairshare.Tenant{Name: token.claims.Firm}
 		}

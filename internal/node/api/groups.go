@@ -38,7 +38,8 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 		return nil, err
 	}
 	query := ledger.InstructionQuery{Cursor: request.Msg.Cursor, IncludesEnded: request.Msg.IncludeEnded, IsSelected: func(group *ledger.Instruction) bool {
-		return group.Kind == ledger.PostedGroupInstruction && (request.Msg.Id == "" || group.GetID() == id) && caller.canReadInstruction(group)
+		return group.Kind == ledger.PostedGroupInstruction && (request.Msg.Id == "" || group.GetID() == id) && caller.canReadInstruction(group) &&
+			len(caller.selectLegs(group)) == len(group.Legs)
 	}}
 	response, c, responseSize := new(zuvarov1.ListGroupsResponse), getCall(ctx), 0
 	for {

@@ -165,13 +165,21 @@ func (s *service) convertReport(caller *caller, report *ledger.InstructionReport
 	return message
 }
 
-// selectLegs returns all legs to a party that authorizes the whole instruction. A mere payee, and a member of a cycle, get only their own.
-func (c *caller) selectLegs(instruction *ledger.Instruction) []ledger.Leg {
+// canReadAllLegs reports whether the caller has submitted instruction, or is a party that authorizes the whole of it.
+func (c *caller) canReadAllLegs(instruction *ledger.Instruction) bool {
 	earlierErr := c.neededKeyErr.Load()
 	isDebited := func(leg ledger.Leg) bool { return c.canReadReferences(leg.DebitFirm) }
-	if instruction.Kind == ledger.PostedGroupInstruction || instruction.Kind == ledger.TradeInstruction || c.canReadReferences(instruction.Firm) ||
-		(instruction.Kind != ledger.CycleInstruction && slices.ContainsFunc(instruction.Legs, isDebited)) {
+	isPermitted := c.canReadReferences(instruction.Firm) || (instruction.Kind == ledger.TradeInstruction && c.canReadInstruction(instruction)) ||
+		(instruction.Kind != ledger.CycleInstruction && slices.ContainsFunc(instruction.Legs, isDebited))
+	if isPermitted {
 		c.neededKeyErr.Store(earlierErr)
+	}
+	return isPermitted
+}
+
+// selectLegs gives a mere payee, and a member of a cycle, only their own legs.
+func (c *caller) selectLegs(instruction *ledger.Instruction) []ledger.Leg {
+	if c.canReadAllLegs(instruction) {
 		return instruction.Legs
 	}
 	return slices.DeleteFunc(slices.Clone(instruction.Legs), func(leg ledger.Leg) bool { return !c.canReadLeg(&leg) })

@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -240,5 +241,29 @@ func TestMerePayeeListsOnlyItsOwnLegs(t *testing.T) {
 			listed = append(listed, []any{instruction.Reference, len(instruction.Legs), instruction.Id != "", instruction.MissingFirms, len(instruction.Shortfalls)})
 		}
 		expectText(t, fmt.Sprint("reference, legs, id, missing firms and shortfalls for firm ", firm), listed, expected)
+	}
+}
+
+func TestMerePayeeOfAPostedGroupReadsOnlyItsOwnRow(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.signAction(0, "post", &action.PostGroup{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{
+		{Debit: 0, Credit: 1, Amount: 1, Asset: chaintest.USD}, {Debit: 2, Credit: 3, Amount: 1, Asset: chaintest.USD},
+	}}))
+	for firm, expected := range []string{"[2 true 1]", "[1 false 0]", "[2 true 1]", "[1 false 0]"} {
+		listed := node.listInstructions(types.FirmID(firm), &zuvarov1.ListInstructionsRequest{Submitter: "firm00", Reference: "post"})[0]
+		groups := chaintest.Must(callMethod(zuvarov1connect.NewGovernanceServiceClient(node.httpClient, node.url).ListGroups, new(zuvarov1.ListGroupsRequest), node.signFirmToken(types.FirmID(firm)))).Groups
+		expectText(t, fmt.Sprint("legs, id and groups for firm ", firm), []any{len(listed.Legs), listed.Id != "", len(groups)}, expected)
+	}
+}
+
+func TestSignerOfAGroupLooksUpEachOfItsRows(t *testing.T) {
+	node := startTestNode(t)
+	rows := []types.Transfer{newTransfer(3, 0, 1, "first"), newTransfer(0, 2, 1, "second")}
+	hash, _ := node.dependencies.State.FindCheckedHash(0)
+	node.commitBatches(node.SignBody(types.BatchBody{Kind: types.GroupBatch, CheckedHash: hash, Transfers: rows, RowSigners: []uint8{1, 0}}, chaintest.GetSigners(0, 3)...))
+	request := &zuvarov1.GetTransferRequest{Firm: "firm00", Reference: "second", IncludeLegs: true}
+	for firm, expected := range map[types.FirmID]string{3: "[second 2]", 2: "[second 1]"} {
+		response := chaintest.Must(callMethod(node.ledger.GetTransfer, request, node.signFirmToken(firm)))
+		expectText(t, fmt.Sprint("reference and legs for firm ", firm), []any{response.Transfer.Reference, len(response.Legs)}, expected)
 	}
 }

@@ -83,8 +83,10 @@ func (s *service) readLegs(ctx context.Context, caller *caller, outcome *provenO
 	if err != nil {
 		return nil, nil, err
 	}
+	// Each signer of a co-signed group has signed all its rows.
+	isSigner := slices.ContainsFunc(indexes, func(index uint32) bool { return caller.canReadReferences(block.Results.GetOutcome(int(index)).Firm) })
 	return block, slices.DeleteFunc(indexes, func(index uint32) bool {
-		return !s.canReadOutcome(caller, block, index, new(block.Results.GetOutcome(int(index))))
+		return !isSigner && !s.canReadOutcome(caller, block, index, new(block.Results.GetOutcome(int(index))))
 	}), nil
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/http2"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -345,4 +346,31 @@ func TestBusyEvidenceAddressIsThrottledAndDelaysNoOther(t *testing.T) {
 			t.Errorf("the busy address worked for %v of %v, expected half", busyTime, testDuration)
 		}
 	})
+}
+
+func TestKeyWithoutTheAdminRoleCannotUseUpTheAdminsShare(t *testing.T) {
+	started, unblock := make(chan struct{}), make(chan struct{})
+	node := startLimitedNode(t, func(_ *testNode, d *Dependencies) {
+		d.VerifyBatches = func([]*types.Batch) []int {
+			close(started)
+			<-unblock
+			return []int{0}
+		}
+	})
+	stolenKey := types.FirmKey{PublicKey: chaintest.GetKey(laterKeyNumber).GetPublicKey(), Roles: types.RoleSubmit}
+	node.commitBatches(node.signAction(0, "key", &action.SetKeys{Keys: []types.FirmKey{stolenKey}}))
+	stolenToken := signToken(laterKeyNumber, node.getClaims("firm00"))
+	var blocked sync.WaitGroup
+	defer blocked.Wait()
+	defer close(unblock)
+	blocked.Go(func() {
+		_, _ = callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: node.SignTransfers(0, 1, newTransfer(0, 1, 1, "a")).Bytes}, stolenToken)
+	})
+	<-started
+	check := &zuvarov1.CheckReferencesRequest{Firm: "firm00", References: []string{"a"}}
+	_, err := callMethod(node.ledger.CheckReferences, check, stolenToken)
+	expectErrorCode(t, err, codeOverloaded)
+	if _, err := callMethod(node.ledger.CheckReferences, check, node.signFirmToken(0)); err != nil {
+		t.Errorf("the admin's error while the other key occupies the lane = %v, expected none", err)
+	}
 }

@@ -75,6 +75,10 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, "<OrgnlGrpInf><OrgnlMsgId>MSG-2</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>")), "<TxSts>PDNG<")
 	g.expectAnswer(path, unnamedReturn, "<TxSts>ACCC<")
 
+	devnettest.Run(t, 3, "instruction", "post", "201:101:1.00:USD", "--deadline", "1h", "--firm", "firm00", "--reference", "POST", "--devnet", cluster.Directory)
+	g.expectAnswer("/v1/payments?reference=POST", "", "202 Accepted", `"status":"pending"`)
+	g.expectAnswer("/v1/payments", `{"reference": "POST", "debit_account": "101", "credit_account": "201", "amount": "1", "asset": "USD"}`, "409 Conflict")
+
 	g.expectAnswer("/v1/payments", `{"reference": "FAR", "debit_account": "101", "credit_account": "201", "amount": "9000000", "asset": "USD", "wait": true,
 		"deadline": "9999-12-31T23:59:59-05:00"}`, "202 Accepted", `"deadline":"9999-12-31T23:59:59.999Z"`)
 

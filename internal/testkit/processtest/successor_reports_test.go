@@ -32,7 +32,7 @@ func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
 	g.expectAnswer("/v1/notifications?cursor=1:0", "", "400 Bad")
 	findText(t, `<NtryRef>([0-9a-f]{8}):\d+:\d+:D<`, g.expectAnswer("/v1/statement?account=101", "", "200 OK"))
 	g.expectAnswer(path, sample, "<TxSts>ACCC<")
-	g.expectAnswer(path, strings.Replace(sample, "1250.00", "1250.01", 1), "<TxSts>RJCT<", "AM05")
+	g.expectAnswer(path, strings.Replace(sample, "1250.00", "1250.01", 1), "<TxSts>RJCT<", "AM05", "this row has not executed")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, "")), "<TxSts>ACCC<")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(failedUETR, "")), "<TxSts>RJCT<", "AM04")
 	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR, "")), "<TxCxlSts>RJCR<", "<Prtry>settled<")

@@ -138,9 +138,11 @@ func newPaymentResponse(reference string, result client.Result) response {
 		if report.Detail, statusCode = fmt.Sprint(result.Err), http.StatusAccepted; result.Status == client.StatusRefused {
 			statusCode = http.StatusConflict
 		}
-	case outcome.Action != nil:
-		report.Status, statusCode = client.StatusRefused, http.StatusConflict
-		report.Detail = "an action or a posted instruction has the reference, with the status " + result.Status
+	case outcome.Action != nil: // Only a lookup gets here, because a payment under such a reference is refused without a receipt.
+		report.Status, report.Position = outcome.GetReportedStatus().String(), iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index})
+		if report.Detail = "an action or a posted instruction has the reference"; result.IsOpen() {
+			statusCode = http.StatusAccepted
+		}
 	default:
 		transfer := &outcome.Transfer
 		report.Position = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index})

@@ -50,7 +50,7 @@ type GovernanceServiceClient interface {
 	GetConsortium(context.Context, *connect.Request[v1.GetConsortiumRequest]) (*connect.Response[v1.GetConsortiumResponse], error)
 	// PreviewAction runs an action on the current state and discards the result.
 	PreviewAction(context.Context, *connect.Request[v1.PreviewActionRequest]) (*connect.Response[v1.PreviewActionResponse], error)
-	// ListGroups returns the posted groups that the caller is party to; for an auditor, all.
+	// ListGroups returns the posted groups whose every row the caller may read; for an auditor, all.
 	ListGroups(context.Context, *connect.Request[v1.ListGroupsRequest]) (*connect.Response[v1.ListGroupsResponse], error)
 }
 
@@ -114,7 +114,7 @@ type GovernanceServiceHandler interface {
 	GetConsortium(context.Context, *connect.Request[v1.GetConsortiumRequest]) (*connect.Response[v1.GetConsortiumResponse], error)
 	// PreviewAction runs an action on the current state and discards the result.
 	PreviewAction(context.Context, *connect.Request[v1.PreviewActionRequest]) (*connect.Response[v1.PreviewActionResponse], error)
-	// ListGroups returns the posted groups that the caller is party to; for an auditor, all.
+	// ListGroups returns the posted groups whose every row the caller may read; for an auditor, all.
 	ListGroups(context.Context, *connect.Request[v1.ListGroupsRequest]) (*connect.Response[v1.ListGroupsResponse], error)
 }
 
