@@ -25,8 +25,9 @@ const (
 
 // Gate holds the windows and queues of one entry node. It is not safe for concurrent use.
 type Gate struct {
-	window     window
-	commitTime time.Duration
+	window window
+	// latestTime is that of the last call with a time.
+	commitTime, latestTime time.Duration
 	// shares is in the order of creation, and sharesByKey indexes it.
 	shares                []*share
 	sharesByKey           map[shareKey]*share
@@ -50,7 +51,7 @@ type admittedBatch struct {
 // NewGate returns the gate of the entry node self. now and all later times are those of one monotonic clock.
 func NewGate(now time.Duration, self crypto.Ed25519PublicKey, parameters *types.Parameters) *Gate {
 	g := &Gate{
-		window: window{self: self, headroomFraction: 1}, commitTime: now, sharesByKey: map[shareKey]*share{},
+		window: window{self: self, headroomFraction: 1}, commitTime: now, latestTime: now, sharesByKey: map[shareKey]*share{},
 		reservedWork: map[reservationKey]types.Work{}, admitted: map[types.Hash]admittedBatch{},
 	}
 	g.setParameters(parameters)
@@ -65,7 +66,11 @@ func (g *Gate) getLimit(key shareKey) types.Work {
 	if key.isAdmin {
 		return max(g.window.getSize()/adminDivisor, minHeadroom)
 	}
-	return g.window.getLocalSize(key.firm)
+	return g.window.getLocalSize(key.firm, g.getFirmSize(key.firm))
+}
+
+func (g *Gate) getFirmSize(firm types.FirmID) types.Work {
+	return g.window.getFirmSize(firm, g.latestTime-g.commitTime)
 }
 
 // hasSpace reports whether batch can be queued after precedingWork of the same connection.
@@ -105,7 +110,7 @@ func (g *Gate) CancelReservation(batch *types.Batch, connection string) {
 // EnqueueBatch charges a verified and authorized batch, which the gate must not hold yet, to its firm. It returns false if
 // the queue is full.
 func (g *Gate) EnqueueBatch(now time.Duration, batch *types.Batch, connection string) bool {
-	if !g.hasSpace(batch, connection, 0) {
+	if g.latestTime = now; !g.hasSpace(batch, connection, 0) {
 		return false
 	}
 	key := getShareKey(batch)
@@ -137,6 +142,7 @@ func (g *Gate) TakeAdmittedBatches() (batches []*types.Batch) {
 // ReleaseBatch frees the work of the batch with id, if it is admitted.
 func (g *Gate) ReleaseBatch(now time.Duration, id types.Hash) {
 	if released, isAdmitted := g.removeAdmittedBatch(id); isAdmitted {
+		g.latestTime = now
 		g.fillWindow(now, released.share)
 	}
 }
@@ -178,7 +184,7 @@ func (g *Gate) HandleCommit(now time.Duration, commit Commit) (committed, refuse
 	g.setParameters(commit.Parameters)
 	g.window.quorumDelay = commit.QuorumDelay
 	g.window.addBlock(newBlockSample(&commit, now-g.commitTime), max(committedAge.getMean(), remainingAge.getMean()))
-	g.commitTime = now
+	g.commitTime, g.latestTime = now, now
 	for _, own := range g.shares {
 		own.previousSourceCount = len(own.sources)
 		g.fillWindow(now, own)
@@ -239,7 +245,8 @@ type Usage struct {
 
 // GetUsage returns the window of firm.
 func (g *Gate) GetUsage(firm types.FirmID) Usage {
-	usage := Usage{LimitWork: g.window.getSize(), AdmittedWork: g.window.getSize() - g.window.getLocalSize(firm)}
+	size := g.getFirmSize(firm)
+	usage := Usage{LimitWork: size, AdmittedWork: size - g.window.getLocalSize(firm, size)}
 	if own := g.sharesByKey[shareKey{firm: firm}]; own != nil {
 		usage.AdmittedWork, usage.QueuedWork = usage.AdmittedWork+own.admittedWork, own.queuedWork
 	}

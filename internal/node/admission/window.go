@@ -66,8 +66,13 @@ type window struct {
 	excusedCount int
 	// congestedCount is the remainder of congestedBlockCount.
 	congestedCount int
+	// needsCredit says that the congestion came with work. An idle chain that is slow has no backlog.
+	needsCredit bool
 	// busiestWorkRate is the mean of the busiest firm times the spare factor, and latestWorkRate the highest rate of a firm in the latest block.
 	busiestWorkRate, latestWorkRate float64
+	// firmWorkRates has the higher of each firm's mean and its rate in the latest block. meanWorkRate is that of the firms with any work.
+	firmWorkRates map[types.FirmID]float64
+	meanWorkRate  float64
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
 	localFractions map[types.FirmID]float64
 }
@@ -95,16 +100,21 @@ func (w *window) getMaxHeadroom() float64 {
 	return max(float64(coldStartWorkRate)*w.getTargetDelay().Seconds(), 2*max(w.latestWorkRate, w.busiestWorkRate)*w.getHeightTime().Seconds()-w.getBusiestWork())
 }
 
-// getLocalSize returns the part of the window that firm may fill through this node.
-func (w *window) getLocalSize(firm types.FirmID) types.Work {
+// getLocalSize returns the part of size, the window of firm, that it may fill through this node.
+func (w *window) getLocalSize(firm types.FirmID, size types.Work) types.Work {
 	if fraction, isShared := w.localFractions[firm]; isShared {
-		return max(types.Work(fraction*float64(w.getSize())), 1)
+		return max(types.Work(fraction*float64(size)), 1)
 	}
-	return w.getSize()
+	return size
 }
 
 // addBlock adapts the window to a block. delay is the time that this node's work has spent in the network.
 func (w *window) addBlock(sample blockSample, delay time.Duration) {
+	hasWork := sample.work > 0 || delay > 0 || w.meanWorkRate > 0
+	isStall := hasWork && sample.duration > w.getStallTime()
+	if isStall {
+		sample.duration = w.getStallTime() // The credit has admitted no more than the work of that time.
+	}
 	w.samples = append(w.samples[max(len(w.samples)+1-peakBlockCount, 0):], sample)
 	if index := len(w.samples) - 1 - rateBlockCount; index >= 0 {
 		w.samples[index].workByRoute = nil
@@ -115,6 +125,8 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 	isLate := delay > w.getTargetDelay() || sample.duration.Seconds() > maxHeightStretch*w.getHeightTime().Seconds()
 	w.congestedCount = max(w.congestedCount-1, 0)
 	switch {
+	case isStall:
+		w.handleStall()
 	case !isLate:
 		w.headroomFraction, w.wasLate, w.excusedCount = 2*w.headroomFraction, false, 0
 	case w.excusedCount < maxExcusedCount && w.getSpareFactor(w.getWorkRate(sample)) > 1:
@@ -125,6 +137,7 @@ func (w *window) addBlock(sample blockSample, delay time.Duration) {
 		w.headroomFraction, w.wasLate = w.headroomFraction/2, true
 	}
 	w.headroomFraction = min(max(w.headroomFraction, (float64(minHeadroom)+minHeadroomRatio*w.getBusiestWork())/w.getMaxHeadroom()), 1)
+	w.needsCredit = w.isCongested() && (w.needsCredit || (isLate && hasWork))
 }
 
 func (w *window) getWorkRate(sample blockSample) float64 {
@@ -182,14 +195,17 @@ func (w *window) updateRates() {
 	for _, sample := range w.getLatestSamples(rateBlockCount) {
 		totalWorkRate += float64(sample.work) / duration.Seconds()
 	}
-	for _, work := range workByFirm {
-		w.busiestWorkRate = max(w.busiestWorkRate, float64(work)/duration.Seconds())
+	w.firmWorkRates, w.meanWorkRate = map[types.FirmID]float64{}, totalWorkRate/float64(max(len(workByFirm), 1))
+	for firm, work := range workByFirm {
+		w.firmWorkRates[firm] = float64(work) / duration.Seconds()
+		w.busiestWorkRate = max(w.busiestWorkRate, w.firmWorkRates[firm])
 	}
 	w.busiestWorkRate *= w.getSpareFactor(totalWorkRate)
 	latest, latestWorkByFirm := &w.samples[len(w.samples)-1], map[types.FirmID]types.Work{}
 	for key, work := range latest.workByRoute {
 		latestWorkByFirm[key.firm] += work
-		w.latestWorkRate = max(w.latestWorkRate, float64(latestWorkByFirm[key.firm])/max(latest.duration, w.interval).Seconds())
+		workRate := float64(latestWorkByFirm[key.firm]) / max(latest.duration, w.interval).Seconds()
+		w.latestWorkRate, w.firmWorkRates[key.firm] = max(w.latestWorkRate, workRate), max(w.firmWorkRates[key.firm], workRate)
 	}
 	for firm, count := range otherNodeCounts {
 		w.localFractions[firm] = max(float64(workByRoute[route{firm, w.self}])/float64(workByFirm[firm]), 1/float64(count+1))

@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// newStalledGate returns a gate at which firm 0 has committed the work 10,000 and firm 1 the work 1,000 in each height, until 2 s ago.
+func newStalledGate() *testGate {
+	gate := newTestGate()
+	for range 2 * rateBlockCount {
+		var batches []*types.Batch
+		for index := range 11 {
+			batches = append(batches, gate.newBatch(types.FirmID(index/10)))
+			gate.EnqueueBatch(gate.now, batches[index], "")
+		}
+		gate.now += time.Second
+		bundles := []*types.Bundle{{Batches: batches[:10], EntryNode: getNodeKey(0)}, {Batches: batches[10:], EntryNode: getNodeKey(0)}}
+		gate.HandleCommit(gate.now, Commit{Block: &types.Block{Slices: []*types.Slice{{Bundles: bundles}}}, Executed: batches, Parameters: &testParameters})
+	}
+	gate.TakeAdmittedBatches()
+	gate.now += 2 * time.Second
+	return gate
+}
+
+func TestStalledChainAdmitsOnlyWhatCommitsHaveEarned(t *testing.T) {
+	gate := newStalledGate()
+	// Each firm has three heights of its own work, and the mean of 5,500.
+	for firm, expectedCount := range []int{36, 9, 6} {
+		if count := len(gate.fillFirmQueue(types.FirmID(firm), "")); count != expectedCount {
+			t.Errorf("firm %d has %d admitted batches, expected %d", firm, count, expectedCount)
+		}
+	}
+	if gate.EnqueueBatch(gate.now, gate.newAdminAction(1), ""); len(gate.TakeAdmittedBatches()) != 1 {
+		t.Error("an admin action waits for the credit of the transfers")
+	}
+}
+
+func TestDroppedBatchReturnsItsCredit(t *testing.T) {
+	gate := newStalledGate()
+	gate.ReleaseBatch(gate.now, gate.fillFirmQueue(0, "")[0].ID)
+	if count := len(gate.TakeAdmittedBatches()); count != 1 {
+		t.Errorf("%d batches were admitted for a dropped one, expected 1", count)
+	}
+}
+
+func TestBacklogOfAStallEntersAtAGrowingRate(t *testing.T) {
+	gate := newStalledGate()
+	admitted, counts := gate.fillFirmQueue(0, ""), []int{}
+	for delay := 15 * time.Second; len(counts) < 6; delay = time.Second {
+		gate.commitBatches(delay, admitted)
+		admitted = gate.fillFirmQueue(0, "")
+		counts = append(counts, len(admitted))
+	}
+	if counts[0] < 10 || counts[0] > 40 || counts[len(counts)-1] < 200 {
+		t.Errorf("the heights after the stall admitted %v batches, expected 10 to 40 in the first and at least 200 in the last", counts)
+	}
+}
+
+func TestSlowStartOfAnIdleChainKeepsTheColdWindow(t *testing.T) {
+	gate := newTestGate()
+	gate.now += time.Minute
+	gate.HandleCommit(gate.now, Commit{Block: new(types.Block), Parameters: &testParameters})
+	if limit := gate.GetUsage(0).LimitWork; limit < coldStartWorkRate/2 {
+		t.Errorf("the window is %d, expected at least %d", limit, coldStartWorkRate/2)
+	}
+}
