@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -70,6 +71,7 @@ type Service struct {
 	listener Listener
 	// lateBytes and slowUntil, which is the latest of the trees', are read off the loop.
 	lateBytes, slowUntil atomic.Int64
+	repairs              ratelimit.RepairBudget
 
 	view     *schedule.View
 	round    types.Round
@@ -86,6 +88,9 @@ type Service struct {
 	puller  puller
 	server  server
 	offers  offerState
+	// audits holds those with a scheduled judgement.
+	audits []*blockAudit
+	stall  stallDetector
 }
 
 type streamKey struct {
@@ -113,6 +118,7 @@ func (s *Service) SetView(view *schedule.View) {
 			s.view, s.round = view, 0
 			s.pool.maxBytes = limits.PoolUnits * s.config.Machine.GetBufferUnit(view.Parameters.MaxBlockBytes)
 			s.puller.enterHeight(s.getNow())
+			s.stall.enterHeight(s.getNow(), view)
 			s.enterPosition()
 		}
 	})
@@ -131,18 +137,25 @@ func (s *Service) SetRound(round types.Round) {
 // HandleCommit takes the bundles of block out of the pool. It precedes the SetView of the next height.
 func (s *Service) HandleCommit(block *types.Block) {
 	s.config.Loop.Post(func() {
+		var audited []*poolEntry
 		for _, slice := range block.Slices {
-			s.commitSlice(slice)
+			audited = s.commitSlice(slice, audited)
 		}
+		s.auditParents(audited)
 		s.flushOutboxes()
 	})
 }
 
-func (s *Service) commitSlice(slice *types.Slice) {
+// commitSlice appends the entries of slice to audited, if this node has rebuilt it from them.
+func (s *Service) commitSlice(slice *types.Slice, audited []*poolEntry) []*poolEntry {
 	var keys []Key
 	if part := s.parts[slice.Hash]; part != nil && part.data != nil && part.keys != nil {
 		keys = part.keys
-		s.auditParents(keys)
+		for _, key := range keys {
+			if held := s.pool.entries[key]; held != nil {
+				audited = append(audited, held)
+			}
+		}
 	} else {
 		bundles := addKeys(types.ListEncodedBundles(slice.Bundles))
 		if part != nil && part.isReceivedWhole {
@@ -154,6 +167,7 @@ func (s *Service) commitSlice(slice *types.Slice) {
 	}
 	s.pool.retireEntries(keys, s.positionCount)
 	s.listener.HandleCommittedKeys(keys)
+	return audited
 }
 
 // HandleMessage receives a message of the transport.Broadcast channel. It ignores those of another release.

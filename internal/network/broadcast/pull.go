@@ -38,8 +38,10 @@ const (
 var errInvalidData = errors.New("data does not match its hash")
 
 type puller struct {
-	delay          time.Duration
-	missingBundles map[Key]*missingBundle
+	delay time.Duration
+	// meanBundleBytes is the moving average of the new bundles, because a key does not tell a size.
+	meanBundleBytes int
+	missingBundles  map[Key]*missingBundle
 	// requestTimes holds the last request to each peer that was sent one at this height, or within answerTimeout before it.
 	requestTimes map[transport.PeerID]time.Duration
 	// admittedBytes counts what parts have added to the pool in this round, and rebuiltBytes what each source of keys has taken from it.
@@ -49,10 +51,13 @@ type puller struct {
 
 // missingBundle is a bundle that parts of this node, and perhaps peers, wait for.
 type missingBundle struct {
-	parts       []*partState
-	waiters     []transport.PeerID
-	notedTime   time.Duration
-	isRequested bool
+	parts     []*partState
+	waiters   []transport.PeerID
+	notedTime time.Duration
+	// lastTarget was asked at requestTime, for paidBytes of the repair budget. It is the zero value before the first request.
+	lastTarget  transport.PeerID
+	requestTime time.Duration
+	paidBytes   int
 }
 
 // pull is the state of an incomplete part.
@@ -209,10 +214,13 @@ func (s *Service) listMissingKeys(state *pull) []Key {
 }
 
 // resolveMissingBundle adds bundle to the answers for its waiters, and returns the parts that now lack nothing.
-func (s *Service) resolveMissingBundle(bundle Bundle, missing *missingBundle, isFromTree bool, answers *peerGroups[Bundle]) (completed []*partState) {
+func (s *Service) resolveMissingBundle(bundle Bundle, missing *missingBundle, source transport.PeerID, isFromTree bool, answers *peerGroups[Bundle]) (completed []*partState) {
 	delete(s.puller.missingBundles, bundle.Key)
 	s.lateBytes.Add(int64(len(bundle.Bytes)))
-	if isFromTree && missing.isRequested {
+	if source == missing.lastTarget {
+		s.repairs.Refund(missing.paidBytes)
+	}
+	if isFromTree && missing.lastTarget != (transport.PeerID{}) {
 		s.puller.delay = min(max(s.puller.delay, (s.getNow()-missing.notedTime)*5/4), maxPullDelay)
 	}
 	for _, waiter := range missing.waiters {
@@ -248,8 +256,13 @@ func (s *Service) requestPart(part *partState) {
 	if state.missingCount > 0 && (!doubtsKeys || attempt < keyAttemptCount || attempt%2 == 1) {
 		var requests peerGroups[Key]
 		for _, key := range s.listMissingKeys(state) {
-			s.puller.missingBundles[key].isRequested = true
-			requests.addValue(s.selectTarget(state, key.GetTree(), holder), key)
+			if target := s.selectTarget(state, key.GetTree(), holder); s.admitRequest(s.puller.missingBundles[key], target) {
+				requests.addValue(target, key)
+			}
+		}
+		if len(requests.peers) == 0 {
+			s.scheduleAttempt(part, max(state.retryDelay, minPullDelay))
+			return
 		}
 		requests.visitAll(func(peer transport.PeerID, keys []Key) { s.sendRequest(peer, &message{requestedKeys: keys}) })
 	} else {

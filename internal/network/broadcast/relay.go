@@ -29,12 +29,13 @@ type treeState struct {
 	// isDue says that the outbox leaves at the end of the current task. Otherwise cancelFlush is set if it is not empty.
 	isDue       bool
 	cancelFlush func()
-	// lastParent is the latest parent that has sent a bundle, and lastMessageTime when a parent last sent anything.
-	lastParent      transport.PeerID
-	lastMessageTime time.Duration
+	// lastParent is the latest parent that has sent a bundle, at lastBundleTime. lastMessageTime is when a parent last sent anything.
+	lastParent                      transport.PeerID
+	lastBundleTime, lastMessageTime time.Duration
 	// silentParent is the last parent that was avoided, until it sends a message.
 	silentParent transport.PeerID
-	suspicion    *suspicion
+	// isAudited says that a judgement of the parent is scheduled.
+	isAudited bool
 	// invalidSource is the last parent below the root that has sent an invalid bundle, which this node found at invalidTime.
 	invalidSource transport.PeerID
 	invalidTime   time.Duration
@@ -128,7 +129,7 @@ func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundl
 	var answers peerGroups[Bundle]
 	for _, bundle := range bundles {
 		if tree != noTree {
-			s.trees[tree].clearSuspicion(bundle.Key)
+			s.recordDelivery(tree, bundle.Key)
 		}
 		held := s.pool.entries[bundle.Key]
 		if held == nil {
@@ -136,6 +137,7 @@ func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundl
 				s.counters.droppedBundles.Add(1)
 				continue
 			}
+			s.recordNewBundle(len(bundle.Bytes))
 		}
 		if isVerified && tree != noTree && source != s.self && held.source == source {
 			held.isVerifiedBySource = true
@@ -148,7 +150,7 @@ func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundl
 			}
 		}
 		if missing := s.puller.missingBundles[bundle.Key]; missing != nil {
-			completed = append(completed, s.resolveMissingBundle(bundle, missing, tree != noTree, &answers)...)
+			completed = append(completed, s.resolveMissingBundle(bundle, missing, source, tree != noTree, &answers)...)
 			s.queueBundle(bundle.Key.GetTree(), held, false)
 			s.trees[bundle.Key.GetTree()].isDue = true
 		}
@@ -163,7 +165,7 @@ func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundl
 		s.rebuildPart(part)
 	}
 	if len(unused) > 0 {
-		s.listener.HandlePooledBundles(source, unused)
+		s.listener.HandlePooledBundles(source, tree, unused)
 	}
 	return unused
 }

@@ -4,37 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 )
 
 const (
-	// minParentDelay is the time that a parent has after a commit, beyond its own pull, to send a bundle of the block.
-	minParentDelay = 250 * time.Millisecond
-	// A parent that has sent anything within silenceTime gets busyTimeFactor times this node's own check time in addition.
-	silenceTime    = 750 * time.Millisecond
-	busyTimeFactor = 2
-	// minParentAge excuses a new parent, which may have relayed a bundle before this node was its child.
-	minParentAge = 500 * time.Millisecond
 	// Only a root verifies what it relays. Another parent has invalidGraceIntervals to find an invalid bundle too. For
 	// distrustPeriod it then marks what it relays as unverified, so that only the faulty relay's own children see a repeat.
 	invalidGraceIntervals = 3
 	distrustPeriod        = time.Minute
 )
-
-// suspicion is one bundle of a committed block that a parent has not sent yet.
-type suspicion struct {
-	parent    transport.PeerID
-	key       Key
-	isCleared bool
-}
-
-func (t *treeState) clearSuspicion(key Key) {
-	if t.suspicion != nil && t.suspicion.key == key {
-		t.suspicion.isCleared = true
-	}
-}
 
 func (s *Service) recordTreeMessage(peer transport.PeerID, received *message) {
 	state := &s.trees[received.tree]
@@ -56,45 +35,6 @@ func (s *Service) relaySliceBundles(entries []*poolEntry) {
 		if tree := held.Key.GetTree(); !held.relayedTrees.Contains(tree) && !s.isRelayExcused(tree, held) {
 			s.queueBundle(tree, held, false)
 			s.trees[tree].isDue = true
-		}
-	}
-}
-
-// auditParents checks that duty for a committed slice. Before the commit, a faulty proposer can have shown the slice to
-// this node alone.
-func (s *Service) auditParents(keys []Key) {
-	topology := s.config.Overlay.GetTopology()
-	for _, key := range keys {
-		tree, held := key.GetTree(), s.pool.entries[key]
-		state, parent := &s.trees[tree], topology.Parents[tree]
-		if held != nil && !s.isRelayExcused(tree, held) && !held.receivedTrees.Contains(tree) && state.suspicion == nil && parent != (transport.PeerID{}) &&
-			held.arrivalTime >= topology.ParentTimes[tree]+minParentAge {
-			state.suspicion = &suspicion{parent: parent, key: key}
-			roundTrip, _ := s.config.Network.GetRoundTrip(s.proposer)
-			s.config.Loop.PostAfter(s.getParentDelay()+2*roundTrip, func() {
-				// Leaving a parent that is merely as busy as this node adds roots, and so load.
-				if extension := min(busyTimeFactor*s.listener.GetBusyTime(), limits.SlowLinkPeriod) + s.getLargeSetParentDelay(); extension > 0 && !s.isParentSilent(tree) {
-					s.config.Loop.PostAfter(extension, func() { s.judgeParent(tree) })
-				} else {
-					s.judgeParent(tree)
-				}
-			})
-		}
-	}
-}
-
-func (s *Service) isParentSilent(tree overlay.Tree) bool {
-	return s.getNow() >= s.trees[tree].lastMessageTime+silenceTime
-}
-
-func (s *Service) judgeParent(tree overlay.Tree) {
-	suspected := s.trees[tree].suspicion
-	s.trees[tree].suspicion = nil
-	if !suspected.isCleared && s.config.Overlay.GetTopology().Parents[tree] == suspected.parent {
-		if s.config.Overlay.AvoidParent(suspected.parent); s.isParentSilent(tree) {
-			s.trees[tree].silentParent = suspected.parent
-		} else {
-			s.config.Overlay.ReportRelaying(suspected.parent)
 		}
 	}
 }

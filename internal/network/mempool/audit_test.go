@@ -119,7 +119,7 @@ func TestFaultyEntryNodeGetsNoHonestProposerReported(t *testing.T) {
 		}
 		hidden := newBundles(1, 0, 0, voterCount, 10)
 		for index, bundle := range hidden {
-			cluster.getNode(1+index).HandlePooledBundles(transport.PeerID{9}, append(encodeBundles(bundle), newForgedBundle(index)))
+			cluster.getNode(1+index).HandlePooledBundles(transport.PeerID{9}, 0, append(encodeBundles(bundle), newForgedBundle(index)))
 		}
 		block := cluster.buildBlock()
 		if cluster.expectReports(0, block...); !containsBundle(block, hidden[0]) {

@@ -41,8 +41,8 @@ func getCost(bundle *types.Bundle, parameters *types.Parameters) types.Work {
 		scaleToWork(signatureCount, parameters.MaxBlockSignatures))
 }
 
-// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice, or
-// waiting for the data of a proposed block.
+// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice. A wait
+// for data is no such time: smaller blocks would not shorten it, but age the bundles. See journal/outage-recovery.md.
 type capacityMeter struct {
 	activeCount int
 	updateTime  time.Duration
@@ -129,11 +129,4 @@ func (m *Mempool) HandleCheckTimes(jobTime, serialTime time.Duration) {
 	defer m.mutex.Unlock()
 	m.meter.jobTime += jobTime
 	m.meter.serialTime += serialTime
-}
-
-// HandleDataWait reports that a proposed block has lacked parts for duration, so that slow links shrink the budget too.
-func (m *Mempool) HandleDataWait(duration time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.meter.secondsSum += duration.Seconds()
 }

@@ -60,6 +60,10 @@ type submission struct {
 	tree         overlay.Tree
 	attemptCount int
 	sendTime     time.Duration
+	// firstTree and firstSendTime are those of the first attempt. paidBytes is what the last one has taken from the repair budget.
+	firstTree     overlay.Tree
+	firstSendTime time.Duration
+	paidBytes     int
 	// flightBytes is the part of queue.inFlightBytes that this bundle has.
 	flightBytes int
 	// echo is when the bundle came back down a tree. Its height is 0 until then.
@@ -218,11 +222,14 @@ func (m *Mempool) selectUnsent(queue *submissionQueue, freeTrees overlay.TreeSet
 
 func (m *Mempool) recordAttempt(sent *entry, tree overlay.Tree, topology *overlay.Topology) {
 	state := sent.submission
+	if state.attemptCount == 0 {
+		state.firstTree, state.firstSendTime = tree, m.getNow()
+	}
 	state.tree, state.attemptCount, state.sendTime = tree, state.attemptCount+1, m.getNow()
 	state.queue.inFlight[tree].pushBack(sent, &state.stateLink)
 	state.setFlightBytes(len(sent.Bytes))
 	if m.statistics.ForwardedBundles++; !topology.IsValidator() {
-		m.handleEcho(sent) // A follower is in no tree.
+		m.handleEcho(sent, tree) // A follower is in no tree.
 	}
 }
 

@@ -60,14 +60,14 @@ func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 }
 
 // HandlePooledBundles implements broadcast.Listener.
-func (m *Mempool) HandlePooledBundles(peer transport.PeerID, bundles []broadcast.Bundle) {
+func (m *Mempool) HandlePooledBundles(peer transport.PeerID, tree overlay.Tree, bundles []broadcast.Bundle) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, bundle := range bundles {
 		if known := m.store.entries[bundle.Key]; known == nil {
 			m.pushItem(m.getSource(peer, poolSource), noTree, bundle)
 		} else if known.submission != nil {
-			m.handleEcho(known)
+			m.handleEcho(known, tree)
 		}
 	}
 	m.startVerification()

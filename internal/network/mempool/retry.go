@@ -50,7 +50,7 @@ func (m *Mempool) hasBacklog(queue *submissionQueue) bool {
 }
 
 // handleEcho records that a submitted bundle is in the pools, so that a block may take it.
-func (m *Mempool) handleEcho(own *entry) {
+func (m *Mempool) handleEcho(own *entry, tree overlay.Tree) {
 	state, queue := own.submission, own.submission.queue
 	if m.addToShare(own); state.attemptCount == 0 || state.echo.height > 0 {
 		return
@@ -66,10 +66,19 @@ func (m *Mempool) handleEcho(own *entry) {
 	if !m.hasBacklog(queue) {
 		queue.probeTime = 0
 	}
-	// The echo of a retried bundle may be that of any attempt.
-	if state.attemptCount == 1 {
-		m.forwarder.echoTime += (min(state.echo.time-state.sendTime, time.Second) - m.forwarder.echoTime) / 8
+	repairs := m.config.Broadcast.GetRepairBudget()
+	repairs.AddUsefulBytes(m.getNow(), m.getForwardedBytes(own, state.tree))
+	// The tree tells which attempt has arrived. Without the slow first attempts, the timeout would stay below the queues.
+	if state.attemptCount == 1 || (tree == state.firstTree && tree != state.tree) {
+		m.forwarder.echoTime += (min(state.echo.time-state.firstSendTime, time.Second) - m.forwarder.echoTime) / 8
+	} else if tree == state.tree {
+		repairs.Refund(state.paidBytes)
 	}
+}
+
+// getForwardedBytes returns what one attempt of pending in tree takes of the uplink.
+func (m *Mempool) getForwardedBytes(pending *entry, tree overlay.Tree) int {
+	return len(pending.Bytes) * len(m.config.Overlay.GetTopology().PlausibleRoots[tree])
 }
 
 func (m *Mempool) scheduleRetries() {
@@ -110,12 +119,18 @@ func (m *Mempool) retryLostBundles(queue *submissionQueue) {
 		if lost == nil {
 			return
 		}
-		if queue.retryBytes == 0 {
+		nextTree := m.selectRetryTree(lost.submission.tree)
+		if byteCount := m.getForwardedBytes(lost, nextTree); queue.retryBytes > 0 && m.config.Broadcast.TrySpendRepair(byteCount) {
+			lost.submission.paidBytes = byteCount
+		} else if now < queue.probeTime {
+			return
+		} else {
+			lost.submission.paidBytes = 0
 			queue.probeTime, queue.backoffCount = now+timeout<<queue.backoffCount, min(queue.backoffCount+1, maxBackoffCount)
 		}
 		queue.retryBytes = max(queue.retryBytes-len(lost.Bytes), 0)
 		m.forwarder.lossTimes[lost.submission.tree] = now
-		m.queueAttempt(lost, m.selectRetryTree(lost.submission.tree))
+		m.queueAttempt(lost, nextTree)
 	}
 }
 

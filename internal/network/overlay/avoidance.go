@@ -17,6 +17,8 @@ type avoidance struct {
 	endTime, duration time.Duration
 	// silenceEndTime extends the avoidance of a peer that has shown no sign of recovery.
 	silenceEndTime time.Duration
+	// isLate says that the peer has relayed a part of the bundles in time.
+	isLate bool
 }
 
 func (a *avoidance) getEndTime() time.Duration { return max(a.endTime, a.silenceEndTime) }
@@ -24,17 +26,26 @@ func (a *avoidance) getEndTime() time.Duration { return max(a.endTime, a.silence
 func (a *avoidance) isActive(now time.Duration) bool { return now < a.getEndTime() }
 
 // AvoidParent makes this node choose other parents than id: for maxAvoidance, unless id gets a new link or ReportRelaying.
-func (o *Overlay) AvoidParent(id transport.PeerID) {
+func (o *Overlay) AvoidParent(id transport.PeerID) { o.avoidParent(id, false) }
+
+// AvoidLateParent is AvoidParent, but this node keeps id where the alternative is to exceed rootsPerSite.
+func (o *Overlay) AvoidLateParent(id transport.PeerID) { o.avoidParent(id, true) }
+
+func (o *Overlay) avoidParent(id transport.PeerID, isLate bool) {
 	o.config.Loop.Post(func() {
 		now, avoided := o.config.Loop.GetMonotonicTime(), &o.getPeer(id).avoidance
 		if avoided.isActive(now) {
+			if avoided.isLate && !isLate {
+				avoided.isLate = false
+				o.updateTopology()
+			}
 			return
 		}
 		if now > avoided.getEndTime()+maxAvoidance {
 			avoided.duration = 0
 		}
 		avoided.duration = min(max(4*avoided.duration, minAvoidance), maxAvoidance)
-		avoided.endTime, avoided.silenceEndTime = now+avoided.duration, now+maxAvoidance
+		avoided.endTime, avoided.silenceEndTime, avoided.isLate = now+avoided.duration, now+maxAvoidance, isLate
 		o.limitAvoidedPeers(now)
 		o.counters.avoidedParents.Add(1)
 		o.updateTopology()

@@ -79,7 +79,7 @@ func (o *Overlay) getSiteRoundTrip() time.Duration {
 }
 
 func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Duration) {
-	ownRank, siteRootCount := -1, 0
+	ownRank, siteRootCount, precedingRootCount := -1, 0, 0
 	for rank := range o.ranking {
 		index, validator := o.getRanked(tree, rank)
 		if validator.id == o.config.Self {
@@ -89,6 +89,9 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 			continue
 		}
 		isAtSite := validator.getDistance(topology.SiteRoundTrip) != otherSite
+		if ownRank < 0 && isAtSite && validator.received.rootTrees.Contains(tree) && o.isPresent(index) {
+			precedingRootCount++
+		}
 		// A root at this site that this node avoids has a successor, which ranks after it.
 		if validator.received.rootTrees.Contains(tree) && !o.view.Excluded.Contains(index) && len(topology.Roots[tree]) < maxRootCount &&
 			(!isAtSite || siteRootCount < maxSiteRootCount) {
@@ -105,7 +108,12 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 	if topology.Children[tree], isFull = o.selectChildren(topology, tree, ownRank); isFull {
 		topology.fullTrees.Add(tree)
 	}
-	if parent := o.selectParent(topology, tree, ownRank, now); parent != nil {
+	parent := o.selectParent(topology, tree, ownRank, now, false)
+	// Distant entry nodes feed only rootsPerSite roots of a site. A further one would pull every bundle from the proposer.
+	if parent == nil && precedingRootCount >= rootsPerSite {
+		parent = o.selectParent(topology, tree, ownRank, now, true)
+	}
+	if parent != nil {
 		topology.Parents[tree] = parent.id
 	} else {
 		topology.RootTrees.Add(tree)
@@ -115,7 +123,7 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 // selectParent chooses among the nearest usable validators that canBeParent allows. It takes the last that ranks
 // at most 1/fanout as high, or else the first. That shapes a heap, and a validator's failure moves only its own children.
 // A validator that is itself absent can take an absent parent, or else every validator of a returning site would be a root.
-func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now time.Duration) (parent *peer) {
+func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now time.Duration, acceptsLateParent bool) (parent *peer) {
 	parentDistance := otherSite
 	ownIndex, _ := o.getRanked(tree, ownRank)
 	for rank := range o.ranking {
@@ -124,7 +132,8 @@ func (o *Overlay) selectParent(topology *Topology, tree Tree, ownRank int, now t
 			continue
 		}
 		isUsable := o.isPresent(index) || (!o.isPresent(ownIndex) && !o.view.Excluded.Contains(index))
-		if !candidate.isConnected || !isUsable || candidate.avoidance.isActive(now) || now < candidate.refusalEndTimes[tree] {
+		isAvoided := candidate.avoidance.isActive(now) && (!acceptsLateParent || !candidate.avoidance.isLate)
+		if !candidate.isConnected || !isUsable || isAvoided || now < candidate.refusalEndTimes[tree] {
 			continue
 		}
 		candidateDistance := candidate.getDistance(topology.SiteRoundTrip)

@@ -57,7 +57,7 @@ func TestBatchesThatTheBuilderDropsHideNoLaterOne(t *testing.T) {
 		pooled = append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, post).Bytes))
 	}
 	last := h.fixture.SignTransfers(0, 0, transfer)
-	h.mempool.HandlePooledBundles(transport.PeerID{1}, append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, last).Bytes)))
+	h.mempool.HandlePooledBundles(transport.PeerID{1}, 0, append(pooled, broadcast.NewBundle(chaintest.NewBundle(h.view, last).Bytes)))
 	if h.scheduler.RunFor(time.Second); h.mempool.GetStatistics().PendingBatches != len(pooled)+1 {
 		t.Fatalf("the mempool holds %d batches, expected %d", h.mempool.GetStatistics().PendingBatches, len(pooled)+1)
 	}

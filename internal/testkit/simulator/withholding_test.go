@@ -96,7 +96,7 @@ func (s *script) getBlockTimeAfter(delay time.Duration) types.Time {
 // showBundle gives holder a bundle as a byzantine parent would.
 func (s *script) showBundle(holder *node, bundle *types.Bundle) {
 	if holder.replica != nil {
-		holder.replica.Mempool.HandlePooledBundles(s.adversary.nodes[0].peerID, []broadcast.Bundle{broadcast.NewBundle(bundle.Bytes)})
+		holder.replica.Mempool.HandlePooledBundles(s.adversary.nodes[0].peerID, 0, []broadcast.Bundle{broadcast.NewBundle(bundle.Bytes)})
 	}
 }
 
