@@ -54,5 +54,6 @@ func (n *node) openReferenceService() {
 	n.referenceService = references.NewService(references.Config{
 		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
 		Network: transport.AddQuorumDelay(n.network, n.prober.GetQuorumDelay), NodeKey: n.home.NodeKey, WaitForHeight: n.history.WaitForHeight,
+		TrySpendRepair: n.replica.Broadcast.TrySpendRepair,
 	})
 }

@@ -16,17 +16,23 @@ import (
 const (
 	// ownFirmTimeout is how long the firm's own nodes have before other firms decide.
 	ownFirmTimeout = time.Second
-	// lookupTimeout bounds one request to all tiers.
+	// lookupTimeout bounds one request to all validators.
 	lookupTimeout = ownFirmTimeout + requestTimeout
 )
 
 // ErrNoAgreement means that neither a node of the firm answered, nor the nodes of enough other firms alike.
 var ErrNoAgreement = errors.New("no node of that firm answered, and no two or more other firms with over a third of the power agreed")
 
-// lookup is one open request. The mutex of the service guards unansweredPeers.
+// lookup is one open request. The mutex of the service guards unansweredPeers and latePeerCount.
 type lookup struct {
+	payload   []byte
+	startTime time.Time
 	// unansweredPeers has the firm of each peer that was asked and has not responded.
 	unansweredPeers map[transport.PeerID]string
+	// latePeerCount of them were asked before the latest wave.
+	latePeerCount int
+	// copyTime is the measured time that one copy of payload takes to leave, or 0.
+	copyTime time.Duration
 	// responses has room for one of each candidate.
 	responses chan response
 }
@@ -58,40 +64,48 @@ type answerCounter interface {
 	isDecided() bool
 }
 
-// collectResponses sends the request with body to one tier after another, until answers is decided.
+// collectResponses sends the request with body to one wave of validators after another, until answers is decided.
 func (s *Service) collectResponses(ctx context.Context, kind messageKind, body []byte, count *responders, answers answerCounter) error {
-	tiers := s.listTiers(count)
-	id, open := s.openLookup(len(slices.Concat(tiers...)))
+	tiers, reserve := s.listTiers(count)
+	id, open := s.openLookup(kind, body, len(slices.Concat(tiers...))+len(reserve))
 	defer s.closeLookup(id)
-	payload := append(encodeHeader(kind, id), body...)
-	var hedgeTimer <-chan time.Time
 	// The peer may get the requested height a round trip later than this node.
 	delay := transport.GetQuorumDelay(s.config.Network)
-	ownFirmTimer, lookupTimer := time.After(ownFirmTimeout+delay), time.After(lookupTimeout+2*delay+transport.GetSlowStartTime(len(payload), delay))
-	for isHedgeDue := false; !answers.isDecided(); {
-		if (isHedgeDue || count.openCount == 0) && len(tiers) > 0 {
-			var tierDelay time.Duration
-			for _, validator := range tiers[0] {
-				count.addRequest(validator.Firm)
-				s.sendRequest(open, validator, payload)
-				tierDelay = max(tierDelay, s.getHedgeDelay(validator.NodeKey))
+	timeout := lookupTimeout + 2*delay + transport.GetSlowStartTime(len(open.payload), delay)
+	// The timeouts leave out the time that the requests take to leave, of which the waves before the latest had transferDuration.
+	latest, transferDuration := &wave{sendTime: open.startTime, transferEndTime: open.startTime}, time.Duration(0)
+	for minCount := 1; !answers.isDecided(); {
+		if len(tiers)+len(reserve) > 0 && (count.openCount == 0 || latest.getRemainingTime() <= 0) {
+			var next []*types.Validator
+			if len(tiers) > 0 {
+				next, tiers = tiers[0], tiers[1:]
+			} else {
+				next, reserve = s.selectReplacements(reserve, count, minCount, len(open.payload))
+				minCount = min(2*minCount, maxWaveSize)
 			}
-			tiers, hedgeTimer, isHedgeDue = tiers[1:], time.After(tierDelay), false
+			s.markSilent(latest)
+			latest.limitTransferTime(0)
+			transferDuration += latest.getTransferDuration()
+			latest = s.sendWave(open, count, next)
 		}
-		if count.openCount == 0 {
+		if count.openCount == 0 || time.Since(open.startTime) >= timeout+transferDuration+latest.getTransferDuration() {
 			return count.newError()
+		}
+		pollDelay := transferPollInterval
+		if remainingTime := latest.getRemainingTime(); remainingTime > 0 {
+			pollDelay = min(pollDelay, remainingTime)
 		}
 		select {
 		case received := <-open.responses:
+			latest.addResponse(open, received)
 			if count.addResponse(received); received.isAnswer {
 				answers.addAnswer(received)
 			}
-		case <-hedgeTimer:
-			isHedgeDue = true
-		case <-ownFirmTimer:
-			count.isOwnFirmLate = true
-		case <-lookupTimer:
-			return count.newError()
+		case <-time.After(pollDelay):
+			if latest.transferEndTime.After(time.Now()) {
+				latest.limitTransferTime(s.getTransferTime(open))
+			}
+			count.isOwnFirmLate = time.Since(open.startTime) >= ownFirmTimeout+delay+transferDuration+latest.getTransferDuration()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -99,28 +113,19 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 	return nil
 }
 
-func (s *Service) openLookup(candidateCount int) (id uint64, open *lookup) {
+func (s *Service) openLookup(kind messageKind, body []byte, candidateCount int) (id uint64, open *lookup) {
+	open = &lookup{startTime: time.Now(), unansweredPeers: map[transport.PeerID]string{}, responses: make(chan response, candidateCount)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextID++
-	s.lookups[s.nextID] = &lookup{unansweredPeers: map[transport.PeerID]string{}, responses: make(chan response, candidateCount)}
-	return s.nextID, s.lookups[s.nextID]
+	open.payload, s.lookups[s.nextID] = append(encodeHeader(kind, s.nextID), body...), open
+	return s.nextID, open
 }
 
 func (s *Service) closeLookup(id uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.lookups, id)
-}
-
-func (s *Service) sendRequest(open *lookup, validator *types.Validator, payload []byte) {
-	s.mutex.Lock()
-	open.unansweredPeers[validator.NodeKey] = validator.Firm
-	if _, isAsked := s.askTimes[validator.NodeKey]; !isAsked {
-		s.askTimes[validator.NodeKey] = time.Now()
-	}
-	s.mutex.Unlock()
-	s.sendMessage(validator.NodeKey, payload)
 }
 
 // responders tracks the validators that are asked about the references of firm.
@@ -135,7 +140,9 @@ type responders struct {
 	// openCount requests have no response, and ownOpenCount of these went to ownFirm.
 	openCount, ownOpenCount int
 	answerCount             int
-	isOwnFirmLate           bool
+	// answeredFirms has the other firms that have answered.
+	answeredFirms []string
+	isOwnFirmLate bool
 }
 
 func (s *Service) newResponders(firm types.FirmID) responders {
@@ -157,7 +164,9 @@ func (r *responders) addResponse(received response) {
 		r.ownOpenCount--
 	}
 	if received.isAnswer {
-		r.answerCount++
+		if r.answerCount++; received.firm != r.ownFirm {
+			r.answeredFirms = append(r.answeredFirms, received.firm)
+		}
 	}
 }
 

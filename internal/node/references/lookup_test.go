@@ -43,6 +43,8 @@ type scriptedNetwork struct {
 	service      *Service
 	scripts      map[transport.PeerID]script
 	requestCount int
+	// Every silencePeriod-th request gets no response, unless that is 0.
+	silencePeriod int
 }
 
 func newScriptedNetwork(validatorCount int, scripts map[types.FirmID]script) *scriptedNetwork {
@@ -71,7 +73,7 @@ func (n *scriptedNetwork) IsConnected(peer transport.PeerID) bool {
 func (n *scriptedNetwork) Send(peer transport.PeerID, _ transport.Channel, payload []byte) {
 	n.requestCount++
 	received, peerScript := chaintest.Must(codec.Decode(payload[headerSize:], readRequest)), n.scripts[peer]
-	if peerScript == isSilent {
+	if peerScript == isSilent || (n.silencePeriod > 0 && n.requestCount%n.silencePeriod == 0) {
 		return
 	}
 	received.height = types.MaxExactInteger // A script may name a height that was not asked for.

@@ -21,6 +21,8 @@ type Config struct {
 	NodeKey *crypto.Ed25519PrivateKey
 	// WaitForHeight is history.History.WaitForHeight.
 	WaitForHeight func(context.Context, types.Height) error
+	// TrySpendRepair, if set, reports whether the node's repair budget pays for a spare request of byteCount.
+	TrySpendRepair func(byteCount int) bool
 }
 
 // Service asks peers about references and answers them, on transport.References. Every peer is a validator or
@@ -41,7 +43,7 @@ type Service struct {
 	// lookups holds this node's open requests by id, and queues the requests of each requester.
 	lookups map[uint64]*lookup
 	queues  map[requester]map[queueKey]*peerQueue
-	// askTimes has, for each peer that has not responded since, when it was first asked.
+	// askTimes has, for each peer that has not responded since, when the first request to it has left at the latest.
 	askTimes map[transport.PeerID]time.Time
 	// responseTimes has when each validator last responded after it was asked.
 	responseTimes map[transport.PeerID]time.Time

@@ -19,14 +19,14 @@ const (
 	responseMemory = 2 * time.Second
 	// nearTolerance is how much longer than that of the furthest needed witness the round trip of another may be.
 	nearTolerance = 15 * time.Millisecond
-	// In a set above transport.MaxDirectFanout, the last tiers are divided into tiers of largeSetTierSize.
-	largeSetTierSize = 32
+	// maxWaveSize bounds the replacements that are asked at once, unless the rule needs more.
+	maxWaveSize = 32
 )
 
 // listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own, unless one of those is silent or
-// all are in doubt; its others, and the assigned nodes of enough other firms to decide; the remaining assigned nodes; and the other nodes, which may have
-// kept an earlier assignment.
-func (s *Service) listTiers(count *responders) [][]*types.Validator {
+// all are in doubt; then its others, and the assigned nodes of enough other firms to decide. reserve has the remaining assigned
+// nodes, and the other nodes, which may have kept an earlier assignment.
+func (s *Service) listTiers(count *responders) (tiers [][]*types.Validator, reserve []*types.Validator) {
 	directory, validators := count.directory, count.validators
 	firmIDs := map[string]types.FirmID{}
 	for index := range directory.Firms {
@@ -52,15 +52,19 @@ func (s *Service) listTiers(count *responders) [][]*types.Validator {
 	}
 	witnesses := s.selectWitnesses(assigned, count.rule)
 	assigned = slices.DeleteFunc(assigned, func(validator *types.Validator) bool { return slices.Contains(witnesses, validator) })
-	tiers := [][]*types.Validator{first, append(own, witnesses...)}
-	for _, tier := range [][]*types.Validator{assigned, unassigned} {
-		if validators.GetCount() > transport.MaxDirectFanout {
-			tiers = slices.AppendSeq(tiers, slices.Chunk(tier, largeSetTierSize))
+	slices.SortStableFunc(assigned, func(a, b *types.Validator) int {
+		return cmp.Compare(count.rule.GetFirmPower(b.Firm), count.rule.GetFirmPower(a.Firm))
+	})
+	var silent []*types.Validator
+	for _, validator := range assigned {
+		if s.isSilent(validator) {
+			silent = append(silent, validator)
 		} else {
-			tiers = append(tiers, tier)
+			reserve = append(reserve, validator)
 		}
 	}
-	return slices.DeleteFunc(tiers, func(tier []*types.Validator) bool { return len(tier) == 0 })
+	tiers = slices.DeleteFunc([][]*types.Validator{first, append(own, witnesses...)}, func(tier []*types.Validator) bool { return len(tier) == 0 })
+	return tiers, slices.Concat(reserve, silent, unassigned)
 }
 
 // selectWitnesses returns candidates that meet rule, or all that are not silent if those do not. It minimizes the longest round trip,

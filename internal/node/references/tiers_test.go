@@ -61,8 +61,8 @@ func TestOneSilentValidatorEndsTheWaitForItsFirm(t *testing.T) {
 	network := newScriptedNetwork(5*testFirmCount, map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused})
 	synctest.Test(t, func(t *testing.T) {
 		count := network.service.newResponders(0)
-		network.service.askTimes[network.service.listTiers(&count)[0][0].NodeKey] = time.Now().Add(-hedgeDelay)
-		if first := network.service.listTiers(&count)[0]; len(first) != 5+3 {
+		network.service.askTimes[network.listFirstTier(&count)[0].NodeKey] = time.Now().Add(-hedgeDelay)
+		if first := network.listFirstTier(&count); len(first) != 5+3 {
 			t.Errorf("the first tier has %d validators, expected the firm's 5 and 3 witnesses", len(first))
 		}
 	})
@@ -72,11 +72,11 @@ func TestFirmThatAClientHasBypassedIsAskedAloneOnlyAfterAResponse(t *testing.T) 
 	network := newScriptedNetwork(5*testFirmCount, map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused})
 	synctest.Test(t, func(t *testing.T) {
 		count := network.service.newResponders(0)
-		own := network.service.listTiers(&count)[0][0].NodeKey
+		own := network.listFirstTier(&count)[0].NodeKey
 		count.hasBypassedOwnFirm = true
 		expectFirstTier := func(expectedCount int) {
 			t.Helper()
-			if first := network.service.listTiers(&count)[0]; len(first) != expectedCount {
+			if first := network.listFirstTier(&count); len(first) != expectedCount {
 				t.Errorf("the first tier has %d validators, expected %d", len(first), expectedCount)
 			}
 		}
@@ -90,16 +90,27 @@ func TestFirmThatAClientHasBypassedIsAskedAloneOnlyAfterAResponse(t *testing.T) 
 	})
 }
 
-func TestLargeSetIsAskedInSmallTiers(t *testing.T) {
+func (n *scriptedNetwork) listFirstTier(count *responders) []*types.Validator {
+	tiers, _ := n.service.listTiers(count)
+	return tiers[0]
+}
+
+func TestLargeSetIsAskedInSmallWaves(t *testing.T) {
 	const firmCount, validatorCount = 40, 400
 	scripts := map[types.FirmID]script{}
 	for firm := range types.FirmID(firmCount) {
 		scripts[firm] = isSilent
 	}
 	service := newScriptedNetworkOfFirms(firmCount, validatorCount, scripts).service
+	service.config.TrySpendRepair = func(int) bool { return true }
 	count := service.newResponders(0)
-	tiers := service.listTiers(&count)
-	if askedCount := len(slices.Concat(tiers...)); askedCount != validatorCount || slices.ContainsFunc(tiers, func(tier []*types.Validator) bool { return len(tier) > largeSetTierSize }) {
-		t.Errorf("%d tiers have %d validators, expected all %d in tiers of at most %d", len(tiers), askedCount, validatorCount, largeSetTierSize)
+	waves, reserve := service.listTiers(&count)
+	for len(reserve) > 0 {
+		var next []*types.Validator
+		next, reserve = service.selectReplacements(reserve, &count, 1, 1)
+		waves = append(waves, next)
+	}
+	if askedCount := len(slices.Concat(waves...)); askedCount != validatorCount || slices.ContainsFunc(waves, func(next []*types.Validator) bool { return len(next) > maxWaveSize }) {
+		t.Errorf("%d waves have %d validators, expected all %d in waves of at most %d", len(waves), askedCount, validatorCount, maxWaveSize)
 	}
 }
