@@ -82,6 +82,7 @@ type Cluster struct {
 	submissions    map[types.Hash]*submission
 	referenceCount uint64
 	skipsAdmission bool
+	keepsBacklog   bool
 	processors     map[int]*simnet.Processor
 	outage         outage
 	// report is nil outside the measured time of Run.

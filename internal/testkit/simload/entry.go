@@ -1,6 +1,7 @@
 package simload
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/admission"
@@ -20,6 +21,37 @@ type entryState struct {
 	nextBundleTime      time.Duration
 	// refusedBatches are the queued batches that the gate refused at the latest commit.
 	refusedBatches []*types.Batch
+	// backlog holds the batches that wait at the node's clients.
+	backlog []*submission
+}
+
+// sendSubmission returns false if entry has refused the batch of sent, and the client gives it up.
+func (c *Cluster) sendSubmission(entry *Node, sent *submission) bool {
+	if len(entry.backlog) == 0 && c.admitBatch(entry, sent.batch) {
+		return true
+	}
+	if c.keepsBacklog {
+		entry.backlog = append(entry.backlog, sent)
+	}
+	return c.keepsBacklog
+}
+
+// resendBacklog sends entry the batches that it has refused, until it refuses each firm again.
+func (c *Cluster) resendBacklog(entry *Node) {
+	var refused []*submission
+	for _, batch := range entry.refusedBatches {
+		if waiting := c.submissions[batch.ID]; waiting != nil {
+			refused = append(refused, waiting)
+		}
+	}
+	isFull := map[types.FirmID]bool{}
+	entry.backlog = slices.DeleteFunc(append(refused, entry.backlog...), func(waiting *submission) bool {
+		firm := waiting.batch.GetRowFirm(0)
+		if waiting.height == 0 && !isFull[firm] {
+			isFull[firm] = !c.admitBatch(entry, waiting.batch)
+		}
+		return waiting.height != 0 || !isFull[firm]
+	})
 }
 
 func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {

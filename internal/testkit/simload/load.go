@@ -21,9 +21,11 @@ const (
 	drainTimeout = 15 * time.Second
 )
 
-// Load is an open-loop workload. Each batch goes once to a running, honest validator, drawn by power.
+// Load is an open-loop workload. Each batch goes to a running, honest validator, drawn by power.
 type Load struct {
 	TransfersPerSecond, TransfersPerBatch int
+	// KeepsBacklog makes the clients send a refused batch again after each commit. Otherwise it stays unconfirmed.
+	KeepsBacklog bool
 	// QuietTransfersPerSecond, unless it is 0, is the rate of the smallest firm. The others share TransfersPerSecond.
 	QuietTransfersPerSecond int
 	// The load runs for WarmUp before the Duration that is measured.
@@ -65,6 +67,7 @@ func (c *Cluster) Run(load Load) (*Report, error) {
 
 // submitBatches runs for duration, with exponential gaps between the batches.
 func (c *Cluster) submitBatches(load Load, duration time.Duration) {
+	c.keepsBacklog = load.KeepsBacklog
 	totalRate := load.TransfersPerSecond + load.QuietTransfersPerSecond
 	meanGap := float64(time.Second) * float64(load.TransfersPerBatch) / float64(totalRate)
 	for endTime := c.GetTime() + duration; c.GetTime() < endTime && c.err == nil; {
@@ -118,8 +121,7 @@ func (c *Cluster) submitBatch(entry *Node, transferCount int, isQuiet bool) {
 			c.report.QuietBatchCount++
 		}
 	}
-	// A refused batch stays unconfirmed.
-	if c.admitBatch(entry, batch) {
+	if c.sendSubmission(entry, submitted) {
 		c.submissions[batch.ID], entry.pending = submitted, append(entry.pending, submitted)
 	}
 }
@@ -134,6 +136,9 @@ func (c *Cluster) handleCommit(observer *Node, result *chain.Result, certificate
 	}
 	_, observer.refusedBatches = observer.gate.HandleCommit(c.GetTime(), admission.Commit{Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters})
 	c.scheduleBundling(observer)
+	if c.keepsBacklog {
+		c.resendBacklog(observer)
+	}
 	// The API asks for a confirm certificate that is still missing when a later height commits.
 	for _, waiting := range observer.pending {
 		if waiting.height != 0 && waiting.height < height {

@@ -39,7 +39,7 @@ func (c *Cluster) CutOff(isAffected func(*Node) bool) {
 		var orphans []*submission
 		for _, node := range c.Nodes {
 			if c.outage.isCutOff[node] {
-				orphans, node.pending, node.TakesNoLoad = append(orphans, node.pending...), nil, true
+				orphans, node.pending, node.backlog, node.TakesNoLoad = append(orphans, node.pending...), nil, nil, true
 			}
 		}
 		for _, orphan := range orphans {
@@ -94,7 +94,7 @@ func (c *Cluster) crossesCut(message *simnet.Message) bool {
 func (c *Cluster) resubmitBatch(entry *Node, orphan *submission) {
 	entry.pending = append(entry.pending, orphan)
 	if orphan.height == 0 || orphan.height >= entry.State.GetView().GetHeight() {
-		c.admitBatch(entry, orphan.batch) // A refused batch stays unconfirmed.
+		c.sendSubmission(entry, orphan)
 	} else if confirm, _ := entry.Store.ReadConfirm(orphan.height); confirm != nil {
 		c.handleConfirm(entry, orphan.height)
 	} else {
