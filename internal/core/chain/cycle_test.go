@@ -36,7 +36,7 @@ func TestCycleWaitsForItsShortMemberAndSettlesOnce(t *testing.T) {
 	}
 	c.commit(mandates...)
 	c.expectOutcomes("cycle:pending", c.signAs(0, "cycle", cycle))
-	requireEqual(t, "shortfalls", fmt.Sprint(c.getReport(0, "cycle").Shortfalls), fmt.Sprint([]ledger.Shortfall{{Account: shortAccount, Firm: 17, Asset: chaintest.EUR, Amount: 1}}))
+	requireEqual(t, "shortfalls", fmt.Sprint(c.getReport(0, "cycle").Shortfalls), fmt.Sprint([]ledger.Shortfall{{Account: shortAccount, Firm: 17, Asset: chaintest.EUR, Amount: 1, IsMandated: true}}))
 	// It reserves nothing, and a member cannot cancel it.
 	c.expectOutcomes("out:settled back:settled cancel:not_account_owner", c.signRows(newPlainRow(1, 2, 100, "out")), c.signRows(newPlainRow(2, 1, 100, "back")),
 		c.signAs(17, "cancel", &action.CancelInstruction{Reference: "cycle"}))

@@ -33,6 +33,8 @@ type Shortfall struct {
 	Firm    types.FirmID
 	Asset   types.Asset
 	Amount  types.Amount
+	// IsMandated says that the instruction is a cycle, and that its house could debit the position from the account now.
+	IsMandated bool
 }
 
 // InstructionReport is an instruction with what it waits for in one committed state.
@@ -71,17 +73,17 @@ const (
 // FindInstruction returns the report of the instruction that holds the firm's reference, or nil. parentTime is that of the last block.
 func (l *Ledger) FindInstruction(firm types.FirmID, reference string, parentTime types.Time) *InstructionReport {
 	if group := l.directory.findGroupByReference(firm, reference); group != nil {
-		return l.newReport(l.convertGroup(group, parentTime))
+		return l.newReport(l.convertGroup(group, parentTime), parentTime)
 	}
-	return l.newReport(l.instructions.findByReference(firm, reference))
+	return l.newReport(l.instructions.findByReference(firm, reference), parentTime)
 }
 
 // FindInstructionByID is FindInstruction for an id; see Instruction.HasID.
 func (l *Ledger) FindInstructionByID(id action.GroupID, parentTime types.Time) *InstructionReport {
 	if groups, index := l.directory.findGroup(id); index >= 0 {
-		return l.newReport(l.convertGroup(groups[index], parentTime))
+		return l.newReport(l.convertGroup(groups[index], parentTime), parentTime)
 	}
-	return l.newReport(l.instructions.findByID(id))
+	return l.newReport(l.instructions.findByID(id), parentTime)
 }
 
 // ListInstructions returns a page, and the cursor of the next one or 0.
@@ -93,7 +95,7 @@ func (l *Ledger) ListInstructions(query InstructionQuery, parentTime types.Time)
 		}
 		if (query.IncludesEnded || instruction.IsOpen()) && (query.Party == nil || instruction.HasParty(*query.Party)) &&
 			(query.IsSelected == nil || query.IsSelected(instruction)) {
-			reports, legCount = append(reports, l.newReport(instruction)), legCount+len(instruction.Legs)
+			reports, legCount = append(reports, l.newReport(instruction, parentTime)), legCount+len(instruction.Legs)
 		}
 	}
 	return reports, 0
@@ -141,7 +143,7 @@ func (l *Ledger) convertGroup(group *PendingGroup, parentTime types.Time) *Instr
 }
 
 // newReport returns nil for nil.
-func (l *Ledger) newReport(instruction *Instruction) *InstructionReport {
+func (l *Ledger) newReport(instruction *Instruction, parentTime types.Time) *InstructionReport {
 	if instruction == nil {
 		return nil
 	}
@@ -164,13 +166,28 @@ func (l *Ledger) newReport(instruction *Instruction) *InstructionReport {
 			return !instruction.isApprover(firm) || l.directory.countApprovals(instruction.approvalList, firm) >= 2
 		})
 	}
+	isMandated := l.listMandatedAccounts(instruction, parentTime)
 	for _, debit := range instruction.appendNetDebits(nil) {
 		account, _ := l.GetAccount(debit.account)
 		if amount := debit.need.add(toWideAmount(account.GetAvailable()).negate()).clamp(); amount > 0 {
-			report.Shortfalls = append(report.Shortfalls, Shortfall{account.ID, account.Firm, account.Asset, types.Amount(min(amount, uint64(types.MaxAmount)))})
+			report.Shortfalls = append(report.Shortfalls, Shortfall{account.ID, account.Firm, account.Asset, types.Amount(min(amount, uint64(types.MaxAmount))), isMandated[account.ID]})
 		}
 	}
 	return report
+}
+
+// listMandatedAccounts returns the accounts whose debit by cycle a mandate covers after the block with parentTime. It is nil for another kind.
+func (l *Ledger) listMandatedAccounts(cycle *Instruction, parentTime types.Time) map[types.AccountID]bool {
+	if cycle.Kind != CycleInstruction || l.directory.Firms[cycle.Firm].Status != FirmActive {
+		return nil
+	}
+	isMandated := map[types.AccountID]bool{}
+	for index := range cycle.Legs {
+		if leg := &cycle.Legs[index]; leg.HasDebit() {
+			isMandated[leg.Debit] = l.directory.checkMandate(cycle, leg, parentTime, uint64(parentTime)/millisecondsPerDay) == types.StatusSettled
+		}
+	}
+	return isMandated
 }
 
 // findDifferingField compares the first leg that only one side has with the other side's most similar one.

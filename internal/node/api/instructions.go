@@ -213,7 +213,7 @@ func (s *service) convertShortfalls(caller *caller, report *ledger.InstructionRe
 		message := &zuvarov1.Shortfall{
 			Account: uint64(shortfall.Account), Firm: s.getFirmName(shortfall.Firm), Asset: shortfall.Asset.GetCode(), Decimals: uint32(shortfall.Asset.GetDecimals()),
 		}
-		if (isCycle && shortfall.Firm != report.Firm && caller.canReadReferences(report.Firm)) || caller.canReadAccounts(shortfall.Firm) {
+		if (shortfall.IsMandated && caller.canReadReferences(report.Firm)) || caller.canReadAccounts(shortfall.Firm) {
 			message.AmountDecimal, message.AmountMinorUnits = shortfall.Asset.FormatAmount(shortfall.Amount), uint64(shortfall.Amount)
 		} else if isCycle || report.Stage != ledger.StageQueued || !slices.ContainsFunc(legs, func(leg ledger.Leg) bool { return leg.Debit == shortfall.Account }) {
 			continue

@@ -267,3 +267,23 @@ func TestSignerOfAGroupLooksUpEachOfItsRows(t *testing.T) {
 		expectText(t, fmt.Sprint("reference and legs for firm ", firm), []any{response.Transfer.Reference, len(response.Legs)}, expected)
 	}
 }
+
+func TestHouseReadsAShortfallOnlyWhileAMandateCoversIt(t *testing.T) {
+	node := startProtocolNode(t, types.Protocol5)
+	newGrant := func(dailyCap types.Amount) action.Action {
+		return &action.GrantMandate{Account: 1, DailyCap: dailyCap, Expiry: types.MaxExactInteger}
+	}
+	node.commitBatches(node.signAction(1, "mandate", newGrant(5000)))
+	node.commitBatches(node.signAction(0, "cycle", &action.PostCycle{Deadline: types.MaxExactInteger, Positions: []action.Position{
+		{Account: 1, Amount: 1001, Asset: chaintest.USD, IsDebit: true}, {Account: 2, Amount: 1001, Asset: chaintest.USD},
+	}}))
+	request := &zuvarov1.ListInstructionsRequest{Submitter: "firm00", Reference: "cycle"}
+	for index, step := range []struct {
+		change   action.Action
+		expected string
+	}{{newGrant(1000), "[0 1]"}, {newGrant(1001), "[1 1]"}, {&action.RevokeMandate{Account: 1}, "[0 1]"}, {newGrant(5000), "[0 1]"}} {
+		node.commitBatches(node.signAction(1, fmt.Sprint("change-", index), step.change))
+		counts := []int{len(node.listInstructions(0, request)[0].Shortfalls), len(node.listInstructions(1, request)[0].Shortfalls)}
+		expectText(t, fmt.Sprint("shortfalls for the house and the member after change ", index), counts, step.expected)
+	}
+}
