@@ -293,7 +293,6 @@ awk -v named_alarm="$named_alarm" '
   /downloading snapshot/ { has_download = 1 }
   /installed a snapshot/ { excess_alarm_counts[FILENAME]-- }
   has_download && /ALARM: This node lacks heights, and is backfilling them/ { excess_alarm_counts[FILENAME]++; next }
-  /ALARM: The data disk is more than 90% full/ { next } # That is the state of the host.
   /level=ERROR/ && !index($0, named_alarm) { print; has_error = 1 }
   END {
     for (file in excess_alarm_counts) if (excess_alarm_counts[file] > 0) { print file " has more alarms of a gap than snapshots"; has_error = 1 }

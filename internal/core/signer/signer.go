@@ -105,7 +105,8 @@ func (s *Signer) Advance(context *types.Context, round types.Round, parentCommit
 		return nil, fmt.Errorf("%w: position %v is below %v", ErrRefused, position, s.position)
 	case s.contextHash.IsZero():
 	case position.Height == s.position.Height && contextHash != s.contextHash:
-		return nil, fmt.Errorf("%w: height %d has context %s, but the record has %s", ErrRefused, position.Height, contextHash, s.contextHash)
+		return nil, fmt.Errorf("%w: height %d has context %s, but the record has %s; if the data directory is from another branch, start without it",
+			ErrRefused, position.Height, contextHash, s.contextHash)
 	case position.Height > s.position.Height && context.ParentTime <= s.parentTime:
 		return nil, fmt.Errorf("%w: parent time %d of height %d is not above %d", ErrRefused, context.ParentTime, position.Height, s.parentTime)
 	case position.Height > s.position.Height && s.isHandoverDenied(context):
@@ -121,6 +122,19 @@ func (s *Signer) Advance(context *types.Context, round types.Round, parentCommit
 	s.position, s.contextHash, s.parentTime = position, contextHash, context.ParentTime
 	s.minValidatorsEpoch = context.GetMinValidatorsEpoch(s.epochLength)
 	return s.jumps, nil
+}
+
+// CheckJump applies the rules of Advance to a record of another context, and changes nothing. context is that of record, or nil
+// if it is not stored.
+func (s *Signer) CheckJump(record *consensus.VotingState, context *types.Context) error {
+	later := New(nil, s.nodeKey, s.chainID, s.epochLength, record, s.branch)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if later.position.Height <= s.position.Height || later.parentTime <= s.parentTime || later.minValidatorsEpoch < s.minValidatorsEpoch ||
+		(context != nil && s.isHandoverDenied(context)) {
+		return fmt.Errorf("%w: the context of height %d cannot follow that of height %d", ErrRefused, later.position.Height, s.position.Height)
+	}
+	return nil
 }
 
 // isHandoverDenied reports whether context, which is above the position, is a cutoff that contradicts an earlier

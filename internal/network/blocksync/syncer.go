@@ -302,6 +302,12 @@ func (s *Syncer) ProveHistory(heights []types.Height, contextHeight types.Height
 	return readHistoryTree(s.history, contextHeight-1, func() ([]*verify.HistoryProof, error) { return s.history.tree.ProveBlocks(heights, contextHeight-1) })
 }
 
+// GetHistoryHeight returns the height of the tree of block hashes.
+func (s *Syncer) GetHistoryHeight() types.Height { return s.history.tree.GetHeight() }
+
+// SyncHistory makes the tree of block hashes durable, and returns its height. It is safe for concurrent use.
+func (s *Syncer) SyncHistory() (types.Height, error) { return s.history.tree.Sync() }
+
 // EncodeEpochProofs returns a run of epoch proofs for ReceiveEpochProofs.
 func (s *Syncer) EncodeEpochProofs(firstEpoch types.Epoch) []byte {
 	return s.local.encodeEpochProofs(uint64(firstEpoch))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -38,6 +39,20 @@ func IsServing(ctx context.Context, address string) bool {
 	}
 	defer response.Body.Close()
 	return response.StatusCode == http.StatusOK
+}
+
+// CheckReadiness returns why that node fails /readyz, or nil.
+func CheckReadiness(ctx context.Context, address string) error {
+	response, err := fetchPage(ctx, address, "/readyz")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	cause, err := io.ReadAll(io.LimitReader(response.Body, maxReportBytes))
+	return errors.Join(errors.New(strings.TrimSpace(string(cause))), err)
 }
 
 func fetchPage(ctx context.Context, address, path string) (*http.Response, error) {

@@ -42,9 +42,12 @@ type Report struct {
 	// Notices are facts that need no action by this node's operator.
 	Notices []string `json:"notices,omitempty"`
 
-	Node   string       `json:"node"`
-	Height types.Height `json:"height"`
-	Round  types.Round  `json:"round"`
+	Node string `json:"node"`
+	// NodeKey and ChainID are zero in a report of release 0.5.0 or earlier.
+	NodeKey transport.PeerID `json:"node_key,omitzero"`
+	ChainID types.Hash       `json:"chain_id,omitzero"`
+	Height  types.Height     `json:"height"`
+	Round   types.Round      `json:"round"`
 	// BlockAgeMs is the node's clock minus the time of its last block.
 	BlockAgeMs int64 `json:"block_age_ms"`
 	// ClockOffsetMs is the node's clock minus the power-weighted median of the answering validators' clocks.
@@ -67,7 +70,7 @@ type Report struct {
 	MissingCauses map[string]string `json:"-"`
 }
 
-// Readiness is the state of one stage of a recovery: "voting", "references" or "history".
+// Readiness is the state of one condition of /readyz.
 type Readiness struct {
 	Name    string `json:"name"`
 	IsReady bool   `json:"is_ready"`
@@ -84,11 +87,15 @@ type MissingFirm struct {
 
 // Observation is the input of Diagnose.
 type Observation struct {
-	Name     string
-	Self     transport.PeerID
-	State    State
-	Round    types.Round
-	BlockAge time.Duration
+	Name    string
+	Self    transport.PeerID
+	ChainID types.Hash
+	// ProvenHeight is the highest height for which the node has verified a commit certificate.
+	ProvenHeight types.Height
+	Readiness    []Readiness
+	State        State
+	Round        types.Round
+	BlockAge     time.Duration
 	// MaxClockDrift is how far a block's time may be ahead of a voter's clock.
 	MaxClockDrift time.Duration
 	// IsStalled says that the node has committed no block for several block intervals.
@@ -146,7 +153,9 @@ func Diagnose(observation Observation) *Report {
 	members := o.listAnsweringMembers()
 	// One faulty peer can claim any height or time, so both need the backing of a share of the power.
 	networkHeight := selectByPower(members, o.Validators.GetTotalPower()/3, func(m member) types.Height { return m.Height })
+	networkHeight = max(networkHeight, o.ProvenHeight)
 	report := &Report{
+		NodeKey: o.Self, ChainID: o.ChainID, Readiness: o.Readiness,
 		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(), PassedOverFirms: o.PassedOverFirms, OmissionCounts: o.OmissionCounts,
 		DiskAvailableBytes: o.DiskAvailableBytes, TotalPower: o.Validators.GetTotalPower(), Alarms: []string{}, MissingFirms: []MissingFirm{},
 	}
@@ -159,6 +168,16 @@ func Diagnose(observation Observation) *Report {
 	report.addAlarms(o)
 	report.addNotices(o)
 	return report
+}
+
+// IsHealthy reports whether the node is settling, meets every condition of /readyz, and raises no alarm.
+func (r *Report) IsHealthy() bool {
+	return r.Verdict == Settling && len(r.Alarms) == 0 && r.IsReady()
+}
+
+// IsReady reports whether the node meets every condition of /readyz.
+func (r *Report) IsReady() bool {
+	return !slices.ContainsFunc(r.Readiness, func(condition Readiness) bool { return !condition.IsReady })
 }
 
 // A node with less than fullDiskBytes can still start, and then halts again at a later write.
@@ -268,6 +287,9 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 		return NodeProblem, GetUpgradeAdvice(o.OldProtocol)
 	case o.HasUnmarkedLock:
 		return NodeProblem, unmarkedLockAdvice
+	case !o.IsStalled && o.State.Obstacle == MissingSignerRecord, !o.IsStalled && o.State.Obstacle == IncompleteFence:
+		return NodeProblem, "Blocks arrive, but this validator does not vote yet: it needs answers from validators with a quorum of the power. " +
+			"If that lasts, check its links and firewall."
 	case !o.IsStalled:
 		return Settling, "Blocks are being committed."
 	case o.isRefused():

@@ -39,6 +39,8 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"without an upgrade":             {Observation{State: voting, IsStopped: true, MissingUpgrades: []string{"v2"}}, nil, `must list ["v2"]`, "protocol"},
 		"refused by one of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 10}, nil, "cut off", "refuse"},
 		"refused by two of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 20}, nil, "alarms [This validator may have been removed", "firewall"},
+		"behind a proven height":         {Observation{State: voting, ProvenHeight: 200}, []State{ahead}, "the network is at height 200", "Blocks are being"},
+		"catches up without a record":    {Observation{State: wiped}, []State{voting}, "does not vote yet", "Blocks are being"},
 		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
 		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
 		"lost archive":                   {Observation{State: backfilling, IsArchiveIncomplete: true, MissingHeights: "1 to 9"}, nil, "run zuvaro archive repair", "and is backfilling"},
@@ -67,6 +69,15 @@ func TestOtherFirmsMayReplaceDisksWhileLittlePowerRecovers(t *testing.T) {
 		report := Report{TotalPower: totalPower}
 		if report.addNotices(&observation); strings.Contains(report.Notices[0], "of their firms") != isLimitedToFirms {
 			t.Errorf("with a power of %d of %d the notice is %q", power, totalPower, report.Notices[0])
+		}
+	}
+}
+
+func TestSettlingNodeIsHealthyOnlyIfItMeetsEveryCondition(t *testing.T) {
+	for _, isReady := range []bool{false, true} {
+		report := Diagnose(Observation{Validators: newValidators(t), State: State{CanVote: true}, Readiness: []Readiness{{IsReady: true}, {IsReady: isReady}}})
+		if report.Verdict != Settling || report.IsHealthy() != isReady {
+			t.Errorf("the verdict is %s and IsHealthy %t, expected settling and %t", report.Verdict, report.IsHealthy(), isReady)
 		}
 	}
 }

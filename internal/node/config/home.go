@@ -101,6 +101,21 @@ func (c *Config) validateMarkPath() error {
 	return errors.Join(dataErr, markErr)
 }
 
+// ListWitnessDirectories returns the directories for the witnesses of the signer mark: the mark's own and, if that is inside the
+// home, a hidden one beside the home. HOME-mark, which the systemd unit creates and may write, is added if it exists.
+func (h *Home) ListWitnessDirectories() []string {
+	directories := []string{filepath.Dir(h.Config.SignerMarkFile)}
+	homePath, homeErr := filepath.Abs(h.Directory)
+	markPath, markErr := filepath.Abs(h.Config.SignerMarkFile)
+	if relativePath, err := filepath.Rel(homePath, markPath); errors.Join(homeErr, markErr, err) != nil || !filepath.IsLocal(relativePath) {
+		return directories
+	}
+	if _, err := os.Stat(homePath + "-mark"); err == nil {
+		directories = append(directories, homePath+"-mark")
+	}
+	return append(directories, filepath.Join(filepath.Dir(homePath), "."+filepath.Base(homePath)+"-mark"))
+}
+
 // ReadGenesis reads and validates a genesis file.
 func ReadGenesis(path string) (*types.Genesis, error) {
 	text, err := os.ReadFile(path)

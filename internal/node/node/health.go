@@ -62,6 +62,8 @@ func (n *node) checkReadiness() error {
 		return errors.New("upgrading: the block that starts protocol 4 is not committed yet")
 	case n.isBelowMark():
 		return fmt.Errorf("recovering: the signer mark shows height %d, and this node is at %d", n.replica.GetMarkedHeight()-1, status.Position.Height-1)
+	case !status.HasSignerRecord && n.replica.GetRestoreCause() != nil:
+		return fmt.Errorf("recovering: %w, so this validator waits for the others to commit a block; see docs/runbooks.md", n.replica.GetRestoreCause())
 	case !status.IsRecovered:
 		return errors.New("recovering: the restart fence is not complete")
 	default:
@@ -98,9 +100,6 @@ func (n *node) checkBundles() error {
 	return nil
 }
 
-// checkMaintenance is what /readyz adds to /servingz. A load balancer must not act on it, because it can fail on every node at once.
-func (n *node) checkMaintenance() error { return errors.Join(n.checkBundles(), n.checkHistory()) }
-
 // checkLiveness fails only if a restart could help: the node has halted, or an event loop is stuck.
 func (n *node) checkLiveness() error {
 	replies := make(chan struct{}, len(n.loops))
@@ -123,7 +122,7 @@ func (n *node) checkLiveness() error {
 
 func (n *node) getHealthState() health.State {
 	view, status := n.replica.State.GetView(), n.replica.GetStatus()
-	state := health.State{Height: view.GetHeight() - 1, LacksHistory: n.checkHistory() != nil}
+	state := health.State{Height: view.GetHeight() - 1, LacksHistory: n.checkHistory() != nil || n.isRecoveringDisk()}
 	switch {
 	case n.home.ValidatorKey == nil || n.lacksValidatorKey():
 		state.Obstacle = health.MissingKey
@@ -137,6 +136,11 @@ func (n *node) getHealthState() health.State {
 		state.CanVote = true
 	}
 	return state
+}
+
+// isRecoveringDisk reports whether the node may lack heights above its own tip.
+func (n *node) isRecoveringDisk() bool {
+	return n.isCatchingUp() || n.isBelowMark() || (n.home.ValidatorKey != nil && !n.replica.GetStatus().HasSignerRecord)
 }
 
 func (n *node) isCatchingUp() bool {
@@ -166,19 +170,24 @@ func (n *node) isNamed() bool {
 	return slices.ContainsFunc(directory.Tenures, func(tenure ledger.Tenure) bool { return tenure.IsConvicted && n.holdsConsensusKey(tenure.PublicKey) })
 }
 
-// getDiskSpace returns zeros if the file system of directory cannot be queried.
+// getDiskSpace returns zeros if the file system of directory cannot be queried. Like df, it leaves reserved blocks out of the size.
 func getDiskSpace(directory string) (availableBytes, sizeBytes uint64) {
 	var fileSystem syscall.Statfs_t
 	if syscall.Statfs(directory, &fileSystem) != nil {
 		return 0, 0
 	}
-	return fileSystem.Bavail * uint64(fileSystem.Bsize), fileSystem.Blocks * uint64(fileSystem.Bsize)
+	return convertDiskSpace(&fileSystem)
+}
+
+func convertDiskSpace(fileSystem *syscall.Statfs_t) (availableBytes, sizeBytes uint64) {
+	return fileSystem.Bavail * uint64(fileSystem.Bsize), (fileSystem.Blocks - fileSystem.Bfree + fileSystem.Bavail) * uint64(fileSystem.Bsize)
 }
 
 // buildHealthReport probes the validators, which takes up to a second.
 func (n *node) buildHealthReport() *health.Report {
-	report := health.Diagnose(n.observeHealth(n.prober.Probe(n.replica.State.GetView().Validators)))
-	report.Readiness = n.listReadiness()
+	observation := n.observeHealth(n.prober.Probe(n.replica.State.GetView().Validators))
+	observation.Readiness = listReadiness(n.listReadinessChecks())
+	report := health.Diagnose(observation)
 	if daysLeft := n.diskForecast.getDaysLeft(); !math.IsInf(daysLeft, 1) {
 		report.DiskDaysLeft = &daysLeft
 	}
@@ -188,6 +197,7 @@ func (n *node) buildHealthReport() *health.Report {
 func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.Observation {
 	view, status := n.replica.State.GetView(), n.replica.GetStatus()
 	observation := health.Observation{
+		ChainID: view.ChainID, ProvenHeight: n.replica.Syncer.GetTarget(),
 		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
 		BlockAge: time.Since(view.Context.ParentTime.ToTime()), IsStalled: n.isStalled(), IsStopped: view.IsStopped,
 		MaxClockDrift: time.Duration(view.Parameters.MaxClockDriftMs) * time.Millisecond,
@@ -246,11 +256,10 @@ func (n *node) getPresentPowerRatio() float64 {
 	return float64(report.VotingPower) / float64(report.TotalPower)
 }
 
-func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkServing, checkMaintenance func() error, buildReport func() *health.Report) {
+func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkServing func() error, checks []readinessCheck, buildReport func() *health.Report) {
 	mux.Handle("GET /livez", newHealthHandler(checkLiveness))
 	mux.Handle("GET /servingz", newHealthHandler(checkServing))
-	// Tools for rolling maintenance wait for /readyz before they go on to the next node.
-	mux.Handle("GET /readyz", newHealthHandler(func() error { return errors.Join(checkServing(), checkMaintenance()) }))
+	registerReadinessHandlers(mux, checks)
 	mux.HandleFunc("GET /statusz", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(buildReport()) // Fails only if the client has gone.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +41,11 @@ func TestCongestedLinksDoNotHideAStall(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestReservedBlocksCountNeitherAsUsedNorAsAvailable(t *testing.T) {
+	availableBytes, sizeBytes := convertDiskSpace(&syscall.Statfs_t{Bsize: 4096, Blocks: 1000, Bfree: 950, Bavail: 50})
+	if availableBytes != 50*4096 || sizeBytes != 100*4096 {
+		t.Errorf("%d of %d bytes are available, expected 50 of 100 blocks", availableBytes, sizeBytes)
+	}
 }

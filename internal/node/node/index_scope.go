@@ -84,10 +84,18 @@ func (n *node) loadPredecessorFiles() {
 // checkIndex fails while this node cannot check the references of its own firm, or without one, those of any indexed firm.
 // Another firm that is newly assigned to a validator thus does not make it unready.
 func (n *node) checkIndex() error {
-	if scope, _ := n.getIndexScope(); scope.Node != nil && n.index.IndexesFirm(scope.Node.Firm) {
-		return n.checkIndexCoverage(n.index.GetCoverage(scope.Node.Firm))
+	if firm, isIndexed := n.findOwnIndexedFirm(); isIndexed {
+		return n.checkIndexCoverage(n.index.GetCoverage(firm))
 	}
 	return n.checkAllIndexes()
+}
+
+func (n *node) findOwnIndexedFirm() (firm types.FirmID, isIndexed bool) {
+	scope, _ := n.getIndexScope()
+	if scope.Node == nil {
+		return 0, false
+	}
+	return scope.Node.Firm, n.index.IndexesFirm(scope.Node.Firm)
 }
 
 // checkAllIndexes fails while this node cannot check the references of an indexed firm.

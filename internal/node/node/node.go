@@ -55,6 +55,9 @@ type Options struct {
 	OnStart func(*replica.Replica)
 	// ReloadRequests makes the node read its API certificate again.
 	ReloadRequests <-chan os.Signal
+	// DetectsRestoredHome makes a validator whose signer mark is a copy, is missing or has fallen start as on an empty disk. The
+	// zuvaro program always sets it. It is off for the faulty nodes of tests, which run copies of one home. See journal/signer-mark.md.
+	DetectsRestoredHome bool
 }
 
 // node is one run from recovery to shutdown.
@@ -242,6 +245,9 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	replicaConfig.Sync.GetSpareShare, replicaConfig.Sync.GetPrunableHeight = n.spareCapacity.useShare, n.getPrunableHeight
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey, replicaConfig.MarkPath = n.home.ValidatorKey, settings.SignerMarkFile
+	}
+	if n.options.DetectsRestoredHome {
+		replicaConfig.WitnessDirectories = n.home.ListWitnessDirectories()
 	}
 	if n.home.NextValidatorKey != nil {
 		replicaConfig.NextValidatorKey = n.home.NextValidatorKey

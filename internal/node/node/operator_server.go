@@ -57,8 +57,8 @@ func newFullDiskHandler(settings *config.Config, cause error) *http.ServeMux {
 	mux, registry := http.NewServeMux(), prometheus.NewRegistry()
 	registerDiskGauges(registry, settings.DataDirectory, true)
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	passCheck := func() error { return nil }
-	registerHealthHandlers(mux, passCheck, func() error { return fmt.Errorf("the disk is full: %w", cause) }, passCheck, func() *health.Report {
+	checkServing := func() error { return fmt.Errorf("the disk is full: %w", cause) }
+	registerHealthHandlers(mux, func() error { return nil }, checkServing, []readinessCheck{{"serving", checkServing}}, func() *health.Report {
 		availableBytes, _ := getDiskSpace(settings.DataDirectory)
 		return health.NewFullDiskReport(settings.Name, availableBytes, cause)
 	})

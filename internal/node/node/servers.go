@@ -50,8 +50,7 @@ func (n *node) newOperatorHandler() *http.ServeMux {
 	n.registerCollectors()
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
-	registerHealthHandlers(mux, n.checkLiveness, n.checkServing, n.checkMaintenance, n.buildHealthReport)
-	n.registerReadinessHandlers(mux)
+	registerHealthHandlers(mux, n.checkLiveness, n.checkServing, n.listReadinessChecks(), n.buildHealthReport)
 	if n.home.Config.Metrics.EnableProfiling {
 		registerProfileHandlers(mux)
 	}

@@ -38,27 +38,28 @@ type Declarations struct {
 	LostPeers []string
 	// IgnoresUnknownNodes gives up the blocks of every node outside the validator sets.
 	IgnoresUnknownNodes bool
-	// AgreedHeight is the last height that the chain committed, by the firms' own records. It is required without a signer mark.
+	// AgreedHeight is the last height that the chain committed, by the firms' own records. It is required.
 	AgreedHeight *types.Height
-	// AcceptsDoubleSigningRisk is required without a signer mark.
+	// AcceptsDoubleSigningRisk is required: a signer mark can be stale, so it only ever refuses.
 	AcceptsDoubleSigningRisk bool
 }
 
-// ErrNoSignerMark refuses a new signer record unless Declarations.AcceptsDoubleSigningRisk is set.
-var ErrNoSignerMark = errors.New("no signer mark of this chain, so the validator does not know what it has signed")
+// ErrRiskNotAccepted refuses a new signer record unless Declarations.AcceptsDoubleSigningRisk is set.
+var ErrRiskNotAccepted = errors.New("if its signer mark is lost or stale, the validator does not know what it has signed, and may be named")
 
 // survey holds what a stopped validator without a signer record knows, and what its peers answer.
 type survey struct {
 	Declarations
 	tip types.Height
-	// mark is nil if the signer mark is lost too.
-	mark *consensus.VotingState
+	// mark is the higher of the signer mark and a restored signer record, or a new record if neither exists.
+	mark              *consensus.VotingState
+	hasRestoredRecord bool
 	// sets are those of the two heights after tip.
 	sets    []*types.ValidatorSet
 	answers map[transport.PeerID]health.Answer
 }
 
-// RecreateSignerRecord creates a signer record for the stopped validator of home, which has lost its own, and returns its tip.
+// RecreateSignerRecord creates a signer record for the stopped validator of home, which has lost its own or has a restored one, and returns its tip.
 // With that record the validator vouches that the chain ends there. So this refuses while another node may hold a later block,
 // or the signer mark shows one. The next start raises the new record to the mark.
 func RecreateSignerRecord(ctx context.Context, home *config.Home, declarations Declarations) (types.Height, error) {
@@ -75,7 +76,21 @@ func RecreateSignerRecord(ctx context.Context, home *config.Home, declarations D
 	if err := s.checkAnswers(); err != nil {
 		return 0, err
 	}
-	return s.tip, CreateSignerRecord(home.Config.DataDirectory)
+	if !s.hasRestoredRecord {
+		if err := CreateSignerRecord(home.Config.DataDirectory); err != nil {
+			return 0, err
+		}
+	}
+	return s.tip, s.replaceMark(home)
+}
+
+// replaceMark writes an original mark file, with which the next start uses the record.
+func (s *survey) replaceMark(home *config.Home) error {
+	file, _, err := signermark.Open(vfs.OS{}, home.Config.SignerMarkFile, home.Genesis.GetChainID())
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Write(*s.mark), file.Close())
 }
 
 func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
@@ -84,9 +99,7 @@ func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	if s.tip = log.GetTip(); log.GetVotingState() != nil {
-		return fmt.Errorf("data directory %s already has a signer record", home.Config.DataDirectory)
-	}
+	s.tip = log.GetTip()
 	if err := s.checkMark(home, log); err != nil {
 		return err
 	}
@@ -114,21 +127,60 @@ func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 	return nil
 }
 
-// checkMark reads the signer mark, and requires that log leads to the marked context.
-func (s *survey) checkMark(home *config.Home, log *store.Store) error {
-	path := home.Config.SignerMarkFile
-	file, mark, err := signermark.Open(vfs.OS{}, path, home.Genesis.GetChainID())
+// readMark sets s.mark, and returns the witnesses. It refuses a signer record that the node would use.
+func (s *survey) readMark(home *config.Home, log *store.Store, tipContext *types.Context) (*signermark.Witnesses, error) {
+	file, mark, err := signermark.Open(vfs.OS{}, home.Config.SignerMarkFile, home.Genesis.GetChainID())
 	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	witnesses := signermark.OpenWitnesses(vfs.OS{}, home.ListWitnessDirectories(), home.Genesis.GetChainID(), home.NodeKey.GetPublicKey())
+	s.mark = cmp.Or(mark, consensus.NewVotingState())
+	if log.GetVotingState() != nil {
+		record, err := consensus.DecodeVotingState(log.GetVotingState())
+		if err != nil {
+			return nil, err
+		}
+		if s.hasRestoredRecord = file.CheckRecord(record, mark, &witnesses, tipContext) != nil; !s.hasRestoredRecord {
+			return nil, fmt.Errorf("data directory %s already has a signer record", home.Config.DataDirectory)
+		}
+		if mark == nil {
+			s.mark = record
+		}
+	}
+	return &witnesses, nil
+}
+
+// checkMark requires that log leads to the marked context, and to the height of every witness.
+func (s *survey) checkMark(home *config.Home, log *store.Store) error {
+	var tipContext types.Context
+	if s.tip > 0 {
+		commit, err := log.ReadCommit(s.tip)
+		if err != nil {
+			return fmt.Errorf("start this node, and let it repair height %d first: %w", s.tip, err)
+		}
+		tipContext = commit.NextContext
+	}
+	witnesses, err := s.readMark(home, log, &tipContext)
+	if err != nil {
 		return err
 	}
-	switch s.mark = mark; {
-	case mark == nil && !s.AcceptsDoubleSigningRisk:
-		return fmt.Errorf("%s has %w", path, ErrNoSignerMark)
-	case mark == nil:
-		return nil
-	case mark.Position.Height-1 > s.tip:
+	if !s.AcceptsDoubleSigningRisk {
+		return ErrRiskNotAccepted
+	}
+	mark, path := s.mark, home.Config.SignerMarkFile
+	markedHeight, markedPath := mark.Position.Height, path
+	if witnesses.Height > markedHeight {
+		markedHeight, markedPath = witnesses.Height, witnesses.Path
+	}
+	if markedHeight-1 > s.tip {
 		return fmt.Errorf("the signer mark %s shows that height %d was committed, and this node is at %d: start this node, and let it catch up from a "+
-			"node, backup or archive that has that height. If no copy survives, found a successor chain", path, mark.Position.Height-1, s.tip)
+			"node, backup or archive that has that height. If no copy survives, found a successor chain", markedPath, markedHeight-1, s.tip)
+	}
+	if markedHeight > mark.Position.Height { // Only a witness knows of the last votes, which were at the tip or below it.
+		s.mark = &consensus.VotingState{Position: consensus.Position{Height: s.tip + 1}, ContextHash: tipContext.GetHash(), ParentTime: tipContext.ParentTime, Jumps: mark.Jumps}
+		if s.tip == 0 {
+			s.mark = consensus.NewVotingState()
+		}
 	}
 	// If a state sync has skipped the marked height, the signer compares the times, as after any state sync.
 	parent, err := log.ReadCommit(mark.Position.Height - 1)
@@ -208,9 +260,8 @@ func (s *survey) checkUnknownValidators() error {
 }
 
 // requireAgreedHeight applies whatever the peers answer: a restored backup and a liar answer like a disk that was kept.
-// A signer mark replaces it, because the mark is above every block that this validator has confirmed.
 func (s *survey) requireAgreedHeight() error {
-	if s.AgreedHeight != nil || s.mark != nil {
+	if s.AgreedHeight != nil {
 		return nil
 	}
 	return fmt.Errorf("no node that answers is above this node's height %d, but that does not show that the chain ended there. "+

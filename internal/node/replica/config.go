@@ -48,7 +48,9 @@ type Config struct {
 	// MarkFS and MarkPath locate a validator's signer mark. The defaults are FS and a file beside DataDirectory.
 	MarkFS   vfs.FS
 	MarkPath string
-	Network  transport.Network
+	// WitnessDirectories hold the witnesses of the mark. Without any, a copied or missing mark does not invalidate the signer record.
+	WitnessDirectories []string
+	Network            transport.Network
 	// NewLoop is called once for each component. No loop may run a task before Open returns.
 	NewLoop func() eventloop.Loop
 	// Seed is secret and different at every start. Nonces and random choices derive from it.

@@ -104,6 +104,9 @@ func (r *Replica) saveState(effect consensus.SaveState) error {
 		r.counters.SyncCount++
 		err = r.Store.Sync()
 	}
+	if err == nil && effect.State != nil && r.mark.isFileDue {
+		err = r.saveMark(effect.State)
+	}
 	return err
 }
 

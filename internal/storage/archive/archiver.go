@@ -58,6 +58,9 @@ type ArchiverConfig struct {
 	FindBlockHash func(types.Height) types.Hash
 	// OnForeignCommit, which may be nil, receives an archived commit that is not on the node's branch.
 	OnForeignCommit func(*verify.CommitProof)
+	// SyncDerivedData, which may be nil, makes durable what the node has derived from the blocks up to a height, before they
+	// are pruned. While it returns false, they stay.
+	SyncDerivedData func(context.Context, types.Height) (isSynced bool, err error)
 	// ReferenceLogs, which may be nil, supplies the shards that the writer archives.
 	ReferenceLogs ReferenceLogs
 	Scrub         ScrubSchedule

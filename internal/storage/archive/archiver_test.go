@@ -29,6 +29,16 @@ func TestPruningFreesSpaceAndKeepsEveryHeightReadable(t *testing.T) {
 	}
 }
 
+func TestPruningWaitsUntilTheDerivedDataIsSynced(t *testing.T) {
+	n, syncedHeight := getTestChain().openNode(t, crashfs.New(), newFaultyBucket(), testSettings).appendHeights(testTip), types.Height(0)
+	n.archiver.SyncDerivedData = func(_ context.Context, lastHeight types.Height) (bool, error) { return lastHeight <= syncedHeight, nil }
+	for _, syncedHeight = range []types.Height{0, 10} {
+		if requireNoError(t, n.archiver.ArchiveAndPrune(t.Context())); n.store.GetPrunedHeight() != syncedHeight {
+			t.Fatalf("the pruned height is %d, expected the synced height %d", n.store.GetPrunedHeight(), syncedHeight)
+		}
+	}
+}
+
 func TestPruningKeepsWhatIsStillNeeded(t *testing.T) {
 	for name, test := range map[string]struct {
 		chain         *testChain

@@ -75,6 +75,11 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 		}
 		lastHeight = heights.Last
 	}
+	if a.SyncDerivedData != nil {
+		if isSynced, err := a.SyncDerivedData(ctx, lastHeight); !isSynced || err != nil {
+			return false, err
+		}
+	}
 	if err := a.checkManifestUnchanged(ctx); err != nil {
 		return false, err
 	}

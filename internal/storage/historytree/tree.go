@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/bits"
+	"path/filepath"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ const nodeBytes = int64(hashBytes + 4)
 
 var errDamaged = errors.New("damaged node")
 
-// Tree holds the hashes of the blocks from 1 to its height. They can be obtained again, so it syncs nothing, and cuts
+// Tree holds the hashes of the blocks from 1 to its height. They can be obtained again, so it syncs only on request, and cuts
 // its file at a node that fails its checksum. It is safe for concurrent use.
 type Tree struct {
 	fileSystem vfs.FS
@@ -101,6 +102,15 @@ func (t *Tree) useFile(use func(*openFile) error) error {
 		return fmt.Errorf("%s: %w", t.path, err)
 	}
 	return nil
+}
+
+// Sync makes the tree durable, and returns its height.
+func (t *Tree) Sync() (height types.Height, err error) {
+	err = t.useFile(func(file *openFile) error {
+		height = file.height
+		return errors.Join(file.Sync(), t.fileSystem.SyncDirectory(filepath.Dir(t.path)))
+	})
+	return height, err
 }
 
 // ReadRoot removes the blocks above maxHeight, and returns the root of the others.

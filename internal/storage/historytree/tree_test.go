@@ -101,3 +101,14 @@ func TestEveryBlockIsProvenUnderEveryLaterRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncedTreeSurvivesAPowerLoss(t *testing.T) {
+	disk, hashes := newDisk(t), newBlockHashes(9)
+	tree := New(disk, "data/tree")
+	requireNoError(t, tree.Append(computeRoot(hashes, 0), hashes))
+	height, err := tree.Sync()
+	requireNoError(t, err)
+	if root, err := New(disk.CrashLosingUnsynced(), "data/tree").ReadRoot(9); err != nil || height != 9 || root != computeRoot(hashes, 9) {
+		t.Errorf("Sync returned height %d, and the root is then %v with error %v; expected the root of height 9", height, root, err)
+	}
+}

@@ -93,6 +93,9 @@ type Tables struct {
 	// followFailure and saveFailure are the last errors of the follower and of saveManifest.
 	followFailure, saveFailure atomic.Pointer[error]
 
+	// saveRequests holds a channel for the result of each waiting SaveProgress.
+	saveRequests chan chan<- error
+
 	stopWorkers context.CancelFunc
 	workersDone chan struct{}
 	closeError  error
@@ -118,6 +121,7 @@ func newTables(config Config) *Tables {
 	})
 	t := &Tables{
 		config: config, commits: make(chan *chain.Result, commitQueueLength), workersDone: make(chan struct{}),
+		saveRequests: make(chan chan<- error, 1),
 		files: &directory{
 			fileSystem: config.FS, path: config.Directory, segmentSize: config.limits.segmentSize, maxFilterBytes: config.limits.maxFilterBytes,
 			unsyncedNames: map[string]struct{}{},
@@ -173,6 +177,24 @@ func (t *Tables) GetFailure() error {
 		}
 	}
 	return nil
+}
+
+// SaveProgress makes the heights durable that the tables have added so far.
+func (t *Tables) SaveProgress(ctx context.Context) error {
+	result, requests := make(chan error, 1), t.saveRequests
+	for {
+		select {
+		case requests <- result:
+			requests = nil
+			t.wakeWorkers()
+		case err := <-result:
+			return err
+		case <-t.workersDone:
+			return ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // GetDamageCount returns how often damage has been found since Open.

@@ -61,6 +61,18 @@ func TestAnswersEqualAMapWhileWorkersRunAndAfterRestarts(t *testing.T) {
 	}
 }
 
+func TestSavedProgressSurvivesAPowerLossWithoutTheBlocks(t *testing.T) {
+	c, disk := newTestChain(t, types.Protocol4), crashfs.New()
+	c.commitHeights(3, 100)
+	tables := chaintest.Must(Open(c.getConfig(disk)))
+	defer tables.Close()
+	requireNoError(t, errors.Join(tables.WaitUntilCovered(t.Context(), c.getHeight()), tables.SaveProgress(t.Context())))
+	logs := chaintest.Must(newTables(c.getConfig(disk.Clone().CrashLosingUnsynced())).readManifest())
+	if len(logs) == 0 || logs[0].getState().head.height != c.getHeight() {
+		t.Errorf("the durable manifest has %d logs, expected some that end at height %d", len(logs), c.getHeight())
+	}
+}
+
 func TestLookupsNeverFailWhileTablesAreReplaced(t *testing.T) {
 	c := newTestChain(t, types.Protocol4)
 	c.commitHeights(3, 900)

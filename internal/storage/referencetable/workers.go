@@ -96,6 +96,13 @@ func (t *Tables) startWorkers(ctx context.Context) *sync.WaitGroup {
 	}
 	saveTime := time.Now()
 	startWorker(func() (bool, error) {
+		select {
+		case result := <-t.saveRequests:
+			saveTime = time.Now()
+			result <- t.saveProgress()
+			return true, nil
+		default:
+		}
 		if time.Since(saveTime) < saveInterval && t.files.getObsoleteBytes() < maxObsoleteBytes && t.GetFailure() == nil {
 			return false, nil
 		}

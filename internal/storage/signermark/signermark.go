@@ -4,7 +4,7 @@
 //
 // The file has two slots, which are overwritten in turn, so a torn write leaves the previous mark. A slot is
 //
-//	CRC-32C of the rest (u32) | chain id | record length (u16) | record | zero padding
+//	CRC-32C of the rest (u32) | chain id | record length (u16) | record | zero padding | id of the file (u64)
 package signermark
 
 import (
@@ -28,6 +28,7 @@ const (
 	chainIDOffset = crc32.Size
 	lengthOffset  = chainIDOffset + len(types.Hash{})
 	recordOffset  = lengthOffset + 2
+	fileIDOffset  = slotBytes - 8
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -41,6 +42,9 @@ type File struct {
 	// handle is nil until the first Write.
 	handle   vfs.File
 	nextSlot int64
+	// fileID is the Origin id of handle.
+	fileID uint64
+	isCopy bool
 }
 
 // Open locks the mark file at path and returns its mark of chainID. The mark is nil if the file is missing, has no
@@ -66,6 +70,8 @@ func (f *File) readMark() (highest *consensus.VotingState, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	var storedID uint64
+	var hasTwoHeights bool
 	for slot := range slices.Chunk(content, slotBytes) {
 		if len(slot) < slotBytes || binary.BigEndian.Uint32(slot) != computeChecksum(slot) || types.Hash(slot[chainIDOffset:]) != f.chainID {
 			continue
@@ -75,12 +81,21 @@ func (f *File) readMark() (highest *consensus.VotingState, err error) {
 		if err != nil {
 			return nil, err
 		}
+		hasTwoHeights = highest != nil && highest.Position.Height != mark.Position.Height
 		if highest == nil || mark.Position.Compare(highest.Position) > 0 {
-			highest = mark
+			highest, storedID = mark, binary.BigEndian.Uint64(slot[fileIDOffset:])
 		}
 	}
-	return highest, nil
+	if highest == nil {
+		return nil, nil
+	}
+	origin, err := ReadOrigin(f.fileSystem, f.path)
+	f.isCopy = origin.isCopy(storedID, hasTwoHeights)
+	return highest, err
 }
+
+// IsCopy reports whether Open found the mark in a copy of the file that the validator wrote. The original may have risen since.
+func (f *File) IsCopy() bool { return f.isCopy }
 
 func computeChecksum(slot []byte) uint32 { return crc32.Checksum(slot[chainIDOffset:], checksumTable) }
 
@@ -92,23 +107,33 @@ func (f *File) Write(record consensus.VotingState) error {
 	copy(slot[chainIDOffset:], f.chainID[:])
 	binary.BigEndian.PutUint16(slot[lengthOffset:], uint16(len(encoded)))
 	copy(slot[recordOffset:recordOffset+len(encoded)], encoded)
-	binary.BigEndian.PutUint32(slot, computeChecksum(slot))
 	if err := f.writeSlot(slot); err != nil {
 		return fmt.Errorf("write the signer mark %s: %w", f.path, err)
 	}
 	return nil
 }
 
+func (f *File) sealSlot(slot []byte) []byte {
+	binary.BigEndian.PutUint64(slot[fileIDOffset:], f.fileID)
+	binary.BigEndian.PutUint32(slot, computeChecksum(slot))
+	return slot
+}
+
 func (f *File) writeSlot(slot []byte) (err error) {
 	// A killed process may have left either slot unsynced, so the first write replaces the file.
 	if f.handle == nil {
-		if err := vfs.WriteFileAtomically(f.fileSystem, f.path, slices.Repeat(slot, 2)); err != nil {
+		if err := vfs.WriteAtomically(f.fileSystem, f.path, func(writer io.Writer) error {
+			origin, originErr := ReadOrigin(f.fileSystem, f.path+vfs.TemporarySuffix)
+			f.fileID = origin.getID()
+			_, err := writer.Write(slices.Repeat(f.sealSlot(slot), 2))
+			return errors.Join(originErr, err)
+		}); err != nil {
 			return err
 		}
 		f.handle, err = f.fileSystem.OpenForWriting(f.path)
 		return err
 	}
-	if _, err := f.handle.WriteAt(slot, f.nextSlot*slotBytes); err != nil {
+	if _, err := f.handle.WriteAt(f.sealSlot(slot), f.nextSlot*slotBytes); err != nil {
 		return err
 	}
 	f.nextSlot = 1 - f.nextSlot

@@ -27,7 +27,7 @@ func decodeBlock(committed *store.Committed, err error) (block, error) {
 func (x *Index) addNextCommit(context.Context) (hasMore bool, err error) {
 	height, committedHeight := x.live.heights.Last+1, types.Height(x.committedHeight.Load())
 	switch {
-	case x.isBufferFull(&x.live) || x.live.omitsAny(x.config.IndexesFirm):
+	case x.isBufferFull(&x.live) || x.live.omitsAny(x.config.IndexesFirm) || x.hasLiveHeightUpTo(types.Height(x.flushHeight.Load())):
 		return true, x.flushLiveBuffer(height)
 	case height > committedHeight:
 		return false, nil
@@ -45,6 +45,31 @@ func (x *Index) addNextCommit(context.Context) (hasMore bool, err error) {
 	}
 	x.changeCoverage(func() { x.live.addBlock(*next, &x.config) })
 	return true, nil
+}
+
+func (x *Index) hasLiveHeightUpTo(height types.Height) bool {
+	return len(x.live.times) > 0 && x.live.heights.First <= height
+}
+
+// FlushThrough returns once no height up to lastHeight, which the log is about to prune, is indexed only in memory.
+func (x *Index) FlushThrough(ctx context.Context, lastHeight types.Height) error {
+	if x.config.IsPruned {
+		return nil
+	}
+	x.flushHeight.Store(uint64(lastHeight))
+	for {
+		x.mutex.RLock()
+		isBuffered, changed := x.hasLiveHeightUpTo(lastHeight), x.changed
+		x.mutex.RUnlock()
+		if !isBuffered {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // flushLiveBuffer replaces the live buffer with a file, and continues at nextHeight. After an error, its heights are left to the backfill.

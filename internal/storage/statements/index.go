@@ -71,9 +71,11 @@ type Index struct {
 	config Config
 	limits limits
 
-	recentBlocks       [recentBlockCount]atomic.Pointer[block]
-	committedHeight    atomic.Uint64
-	commitSignal       chan struct{}
+	recentBlocks    [recentBlockCount]atomic.Pointer[block]
+	committedHeight atomic.Uint64
+	commitSignal    chan struct{}
+	// flushHeight is the highest height that FlushThrough has asked for.
+	flushHeight        atomic.Uint64
 	lastSequenceNumber atomic.Uint64
 	stopWorkers        context.CancelFunc
 	workersDone        chan struct{}

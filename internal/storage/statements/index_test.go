@@ -279,3 +279,14 @@ func TestWorkersServeConcurrentReadersAndCloseSavesEverything(t *testing.T) {
 	x = h.loadIndex(disk.CrashLosingUnsynced())
 	h.check(errors.Join(x.verifyFiles(), h.compareAccounts(x, 1)))
 }
+
+func TestFlushedHeightsSurviveAPowerLoss(t *testing.T) {
+	h, disk := newTestHistory(t, 15), crashfs.New()
+	x := h.loadIndex(disk)
+	h.commitHeights(x, 1)
+	x.startWorkers()
+	defer x.Close()
+	h.check(x.FlushThrough(t.Context(), 1))
+	restarted := h.loadIndex(disk.Clone().CrashLosingUnsynced())
+	h.check(errors.Join(restarted.verifyFiles(), h.compareAccounts(restarted, 1)))
+}

@@ -104,3 +104,21 @@ func TestNodeServesButIsNotReadyUntilItsIndexIsComplete(t *testing.T) {
 	requireNoError(t, c.Restart(t.Context(), "v000"))
 	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
 }
+
+func TestNodeServesButIsNotReadyUntilItsStatementsAreComplete(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	editConfig(t, c.GetHomeDirectory("v000"), "index.statements=true", "index.prune_statements=false")
+	// The segment stays listed, and opening it blocks the rebuild of the statements.
+	segmentPath := filepath.Join(archiveDirectory, "segments", "0000000000000001-0000000000000010.segment")
+	savedPath := filepath.Join(t.TempDir(), "segment")
+	requireNoError(t, errors.Join(os.Rename(segmentPath, savedPath), syscall.Mkfifo(segmentPath, 0o600)))
+	requireNoError(t, os.RemoveAll(filepath.Join(c.getDataDirectory("v000"), "statements")))
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.waitForOperatorPage(0, "/servingz", http.StatusOK, "ok")
+	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "building statements: ")
+	expectText(t, c.runOnline(1, "status"), "building statements: ")
+
+	requireNoError(t, os.Rename(savedPath, segmentPath))
+	requireNoError(t, c.Restart(t.Context(), "v000"))
+	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
+}

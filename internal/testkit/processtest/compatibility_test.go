@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -117,6 +118,7 @@ func copyFormatFixture(t *testing.T, release string) formatFixture {
 	for _, path := range f.listFiles("*/*.key") {
 		requireNoError(t, os.Chmod(path, 0o600))
 	}
+	adoptCopiedMark(t, f.getPath("home"))
 	return f
 }
 
@@ -332,8 +334,7 @@ func (f formatFixture) checkRunningNode() {
 	}
 	f.checkSettlement(configPath)
 	// A node replaces what it cannot read, so only its log tells that it did read everything.
-	const hostAlarm = `level=ERROR msg="ALARM: The data disk is more than 90% full."` // It depends only on the host.
-	logText := strings.ReplaceAll(f.readFile(log.Name()), hostAlarm, "")
+	logText := f.readFile(log.Name())
 	if f.readOldIndex() != "" {
 		const advice = "--stop-for-upgrade protocol-3=HEIGHT"
 		expectText(t, logText, advice)
@@ -437,4 +438,6 @@ func TestStatusReportsAMissingReferenceFile(t *testing.T) {
 	})
 	runCommand(t, 0, "transfer submit %s --config %s", writeTemporaryFile(t, "new.csv", paymentHeader+"201,101,1.00,USD,new,\n"), configPath)
 	expectText(t, runCommand(t, 1, "status --home %s", firstHome), "ALARM: This node lacks usable .references or .lookalikes files of firm00,")
+	c.waitForOperatorPage(0, "/readyz/references", http.StatusServiceUnavailable, "references that firm00 used on an earlier chain")
+	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "references that firm00 used on an earlier chain")
 }

@@ -127,7 +127,7 @@ func TestSignerRecordIsNotRecreatedWhileAnotherValidatorMayHoldLaterBlocks(t *te
 	c.settlePayment("1.00")
 	c.stopNodes("v000", "v001", "v002")
 	requireNoError(t, c.Wipe("v000", "v001"))
-	requireNoError(t, os.RemoveAll(filepath.Join(c.GetHomeDirectory("v000"), "mark"))) // It would refuse before any peer is asked.
+	c.loseMark("v000") // It would refuse before any peer is asked.
 	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v003"))
 	waitForStatus(t, c.Devnet, "v003", "First bring back v002", "v000 (no signer record)", "v003 (restarted, waits for a quorum)")
 	home := c.GetHomeDirectory("v000")
@@ -158,7 +158,7 @@ func TestEpochProofsOfALostLogRefuseANewSignerRecordUntilTheyAreGivenUp(t *testi
 	home, dataDirectory := c.GetHomeDirectory("v000"), c.getDataDirectory("v000")
 	requireNoError(t, os.RemoveAll(filepath.Join(dataDirectory, "log")))
 	expectText(t, runCommand(t, 1, recreate, home), "the signer mark", "successor chain")
-	requireNoError(t, os.RemoveAll(filepath.Join(home, "mark")))
+	c.loseMark("v000")
 	proofPaths := chaintest.Must(filepath.Glob(filepath.Join(dataDirectory, "epochs", "*.proof")))
 	for _, path := range proofPaths {
 		expectText(t, runCommand(t, 1, recreate, home), "let it catch up first", "move the proofs of heights above 0 out of data/epochs")

@@ -3,7 +3,6 @@ package processtest
 import (
 	"net/http"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -87,10 +86,11 @@ func TestOperatorsResumeAChainThatLostItsSignerRecords(t *testing.T) {
 	(&consortium{Devnet: cluster, t: t}).waitForHeightOf(2, 0)
 	devnettest.Run(t, 1, recreate...) // The node is running.
 	requireNoError(t, cluster.Stop(t.Context(), "v002"))
-	markPath := filepath.Join(cluster.GetHomeDirectory("v002"), "mark", "signer.mark")
-	requireNoError(t, os.Rename(markPath, markPath+".moved"))
-	expectText(t, devnettest.Run(t, 2, recreate...).Stderr, "no signer mark", "--accept-double-signing-risk")
-	requireNoError(t, os.Rename(markPath+".moved", markPath))
+	// The intact signer mark replaces neither flag.
+	expectText(t, devnettest.Run(t, 2, recreate...).Stderr, "signer mark is lost or stale", "--accept-double-signing-risk")
+	recreate = append(recreate, "--accept-double-signing-risk")
+	expectText(t, devnettest.Run(t, 1, recreate...).Stderr, "--agreed-height")
+	recreate = append(recreate, "--agreed-height", getReportedHeight(t, cluster.Nodes[0]))
 	devnettest.Run(t, 0, recreate...)
 	devnettest.Run(t, 1, recreate...) // It has a record now.
 	devnettest.Restart(t, cluster, "v002")

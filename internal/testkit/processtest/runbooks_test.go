@@ -20,12 +20,12 @@ func (c *consortium) getDataDirectory(name string) string {
 	return filepath.Join(c.GetHomeDirectory(name), "data")
 }
 
-// prepareRollback is backUpData for a faulty validator, which also deletes its signer mark so that it signs again.
+// prepareRollback is backUpData for a faulty validator, which also resets its signer mark so that it signs again.
 func (c *consortium) prepareRollback(name string) (rollBack func()) {
 	restore := c.backUpData(name)
 	return func() {
 		restore()
-		requireNoError(c.t, os.RemoveAll(filepath.Join(c.GetHomeDirectory(name), "mark")))
+		c.resetMark(name)
 	}
 }
 

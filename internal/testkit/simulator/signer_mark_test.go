@@ -168,6 +168,21 @@ func TestDataDirectoryOfAnotherBranchThanTheMarkIsRefused(t *testing.T) {
 	})
 }
 
+func TestRecordAboveTheMarkKeepsTheMarkedContextOfAnotherBranchAsAJump(t *testing.T) {
+	runScript(t, func(config *clusterConfig) { config.diskAuditRate = 0 }, func(s *script) {
+		member := s.nodes[0]
+		mark := member.readDurableMark()
+		mark.ContextHash[0] ^= 1
+		s.awaitCommit(time.Minute, mark.Position.Height+2, s.nodes...)
+		replaceMark(member, s.chain.ID, mark)
+		member.start()
+		s.healAndRecover()
+		expected := consensus.Jump{Height: mark.Position.Height, ContextHash: mark.ContextHash, ParentTime: mark.ParentTime}
+		jumps := member.readDurableMark().Jumps
+		s.requireCondition(slices.Contains(jumps, expected), "the jumps are %v, expected %v among them", jumps, expected)
+	})
+}
+
 // runOldBackupScript runs steps once restoredCount validators have started, cut off from the others, on backups of an epoch in
 // which they were a quorum. They now have under a third of the power, and have lost their signer marks.
 func runOldBackupScript(t *testing.T, restoredCount int, steps func(s *script, restored []*node)) {

@@ -86,7 +86,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			nodeOptions := node.Options{Logger: newNodeLogger(command, &home.Config), ReloadRequests: reloadRequests}
+			nodeOptions := node.Options{Logger: newNodeLogger(command, &home.Config), ReloadRequests: reloadRequests, DetectsRestoredHome: true}
 			if previousBinary != "" {
 				return runSupervisor(command.Context(), &upgrade.Supervisor{
 					Home: home, Options: nodeOptions, PreviousBinary: previousBinary, Overrides: flags.overrides, Output: command.ErrOrStderr(),

@@ -12,13 +12,14 @@ import (
 )
 
 func newRecreateSignerRecordCommand() *cobra.Command {
-	var homeDirectory string
+	var flags homeFlags
 	var declarations node.Declarations
 	var agreedHeight uint64
 	command := &cobra.Command{
 		Use:   "recreate-signer-record --home DIR",
 		Short: "Resume a chain on which a third of the power lost its disks",
-		Long: `Creates a new signer record for a stopped validator that has lost its own.
+		Long: `Creates a new signer record for a stopped validator that has lost its own, or whose home
+directory was restored or copied.
 
 A validator that loses its disk recovers by itself while the chain commits, and never needs this
 command. Use it only if the chain is stalled because a third of the power or more has no record.
@@ -32,12 +33,13 @@ height that it claims. The chain then continues without any block that only it h
 Validators may have joined that this node does not know, so it also refuses if any node that dials it
 within 8 s is ahead.
 
-If the signer mark is lost too, the validator may contradict itself, be named, and lose its bond. That
-needs --accept-double-signing-risk and --agreed-height. No answer proves where the chain ended: take
-that height from every firm's validators and latest receipts, never from this node alone.`,
+A signer mark can refuse, but it can be stale, so it replaces neither of two required flags. With a lost
+or stale mark the validator may contradict itself, be named, and lose its bond: that is
+--accept-double-signing-risk. And no answer proves where the chain ended: take --agreed-height from
+every firm's validators and latest receipts, never from this node alone.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			home, err := config.LoadHome(homeDirectory)
+			home, err := config.LoadHome(flags.directory, flags.overrides...)
 			if err != nil {
 				return newUsageError(err)
 			}
@@ -45,8 +47,8 @@ that height from every firm's validators and latest receipts, never from this no
 				declarations.AgreedHeight = new(types.Height(agreedHeight))
 			}
 			tip, err := node.RecreateSignerRecord(command.Context(), home, declarations)
-			if errors.Is(err, node.ErrNoSignerMark) {
-				return newUsageError(fmt.Errorf("%w; prefer a validator that has its mark, or read --help and pass --accept-double-signing-risk", err))
+			if errors.Is(err, node.ErrRiskNotAccepted) {
+				return newUsageError(fmt.Errorf("%w; prefer a validator that has its original mark, read --help, and pass --accept-double-signing-risk", err))
 			}
 			if err != nil {
 				return err
@@ -55,11 +57,10 @@ that height from every firm's validators and latest receipts, never from this no
 			return nil
 		},
 	}
-	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")
-	command.Flags().BoolVar(&declarations.AcceptsDoubleSigningRisk, "accept-double-signing-risk", false, "confirm that a validator without a signer mark may be named")
+	flags.registerFlags(command)
+	command.Flags().BoolVar(&declarations.AcceptsDoubleSigningRisk, "accept-double-signing-risk", false, "confirm that a validator whose signer mark is lost or stale may be named")
 	command.Flags().StringSliceVar(&declarations.LostPeers, "lost-validators", nil, "`NAMES` or node keys of the validators whose blocks are given up")
 	command.Flags().BoolVar(&declarations.IgnoresUnknownNodes, "ignore-unknown-nodes", false, "give up the blocks of every node outside the known validator set")
 	command.Flags().Uint64Var(&agreedHeight, "agreed-height", 0, "the last committed `HEIGHT`, by every firm's validators and receipts")
-	requireFlags(command, "home")
 	return command
 }

@@ -12,8 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // The report lists at most this many firms and validators of a firm, so that it fits one screen.
@@ -35,20 +38,20 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status (--home DIR | --address HOST:PORT | --devnet DIR)",
 		Short: "Say whether a stall is this node's or the network's, and which firms are missing",
 		Long: `Asks one node, on its metrics listener, to probe every validator, and prints its diagnosis.
-It exits with 0 only if the node is settling and raises no alarm.`,
+It exits with 0 only if the node is settling, passes /readyz and raises no alarm.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			addresses, err := target.listAddresses()
+			nodes, err := target.listNodes()
 			if err != nil {
 				return newUsageError(err)
 			}
-			report := fetchFirstReport(command.Context(), addresses)
+			report := fetchFirstReport(command.Context(), nodes)
 			if isJSON {
 				err = printJSON(command, report)
 			} else {
 				err = writeReport(command.OutOrStdout(), report)
 			}
-			if err == nil && (report.Verdict != health.Settling || len(report.Alarms) > 0) {
+			if err == nil && !report.IsHealthy() {
 				return &exitError{code: exitFailure}
 			}
 			return err
@@ -64,31 +67,74 @@ It exits with 0 only if the node is settling and raises no alarm.`,
 	return command
 }
 
-// listAddresses returns the metrics listeners to try, in order.
-func (t statusTarget) listAddresses() (addresses []string, err error) {
+// expectedNode is a metrics listener, and the node that must answer there. A zero field matches any node.
+type expectedNode struct {
+	address, name string
+	nodeKey       transport.PeerID
+	chainID       types.Hash
+}
+
+// listNodes returns the nodes to try, in order.
+func (t statusTarget) listNodes() (nodes []expectedNode, err error) {
 	switch {
 	case t.homeDirectory != "":
-		settings, err := config.LoadConfig(t.homeDirectory)
-		if err != nil {
-			return nil, err
-		}
-		return []string{settings.Metrics.ListenAddress}, checkMetricsListener(&settings)
+		node, err := readExpectedNode(t.homeDirectory)
+		return []expectedNode{node}, err
 	case t.devnetDirectory != "":
 		cluster, err := openDevnet(t.devnetDirectory, nil)
+		if err == nil && t.nodeName != "" {
+			_, err = cluster.FindNode(t.nodeName)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if t.nodeName != "" {
-			node, err := cluster.FindNode(t.nodeName)
-			return []string{node.MetricsAddress}, err
-		}
 		for _, node := range cluster.Nodes {
-			addresses = append(addresses, node.MetricsAddress)
+			if t.nodeName == "" || t.nodeName == node.Name {
+				nodes = append(nodes, expectedNode{address: node.MetricsAddress, name: node.Name, chainID: cluster.Genesis.GetChainID()})
+			}
 		}
-		return addresses, nil
+		return nodes, nil
 	default:
-		return []string{t.address}, nil
+		return []expectedNode{{address: t.address}}, nil
 	}
+}
+
+func readExpectedNode(homeDirectory string) (expectedNode, error) {
+	settings, err := config.LoadConfig(homeDirectory)
+	if err != nil {
+		return expectedNode{}, err
+	}
+	genesis, err := config.ReadGenesis(settings.GenesisFile)
+	if err != nil {
+		return expectedNode{}, err
+	}
+	node := expectedNode{address: settings.Metrics.ListenAddress, name: settings.Name, chainID: genesis.GetChainID()}
+	// A monitoring user may not read the key, and --set can name another file. The name then identifies the node.
+	if key, err := keyfile.ReadEd25519(settings.NodeKeyFile); err == nil {
+		node.nodeKey = key.GetPublicKey()
+	}
+	return node, checkMetricsListener(&settings)
+}
+
+// fetchReport refuses the report of another node. That of release 0.5.0 or earlier has only a name, and lacks conditions of /readyz.
+func (n expectedNode) fetchReport(ctx context.Context) (*health.Report, error) {
+	report, err := health.FetchReport(ctx, n.address)
+	if err != nil {
+		return nil, err
+	}
+	isOtherNode := n.name != "" && n.name != report.Node
+	if n.nodeKey != (transport.PeerID{}) && report.NodeKey != (transport.PeerID{}) {
+		isOtherNode = n.nodeKey != report.NodeKey
+	}
+	if isOtherNode || (!n.chainID.IsZero() && !report.ChainID.IsZero() && n.chainID != report.ChainID) {
+		return nil, fmt.Errorf("%s is the metrics listener of another node: %q with key %s on chain %s", n.address, report.Node, report.NodeKey, report.ChainID)
+	}
+	if report.ChainID.IsZero() && report.IsHealthy() {
+		if err := health.CheckReadiness(ctx, n.address); err != nil {
+			report.Readiness = append(report.Readiness, health.Readiness{Name: "readyz", Cause: err.Error()})
+		}
+	}
+	return report, nil
 }
 
 func checkMetricsListener(settings *config.Config) error {
@@ -99,10 +145,10 @@ func checkMetricsListener(settings *config.Config) error {
 }
 
 // fetchFirstReport returns the report of the first node that answers, or one that says that none does.
-func fetchFirstReport(ctx context.Context, addresses []string) *health.Report {
+func fetchFirstReport(ctx context.Context, nodes []expectedNode) *health.Report {
 	var firstErr error
-	for _, address := range addresses {
-		report, err := health.FetchReport(ctx, address)
+	for _, node := range nodes {
+		report, err := node.fetchReport(ctx)
 		if err == nil {
 			return report
 		}
@@ -146,14 +192,18 @@ func writeReadiness(table io.Writer, stages []health.Readiness) {
 		if stage.IsReady {
 			fmt.Fprintf(table, "Ready\t%s\n", stage.Name)
 		} else {
-			fmt.Fprintf(table, "Not ready\t%s: %s\n", stage.Name, stage.Cause)
+			fmt.Fprintf(table, "Not ready\t%s: %s\n", stage.Name, strings.ReplaceAll(stage.Cause, "\n", "; "))
 		}
 	}
 }
 
 func writeReport(output io.Writer, report *health.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s\n%s\n", verdictHeadings[report.Verdict], report.Explanation)
+	heading := verdictHeadings[report.Verdict]
+	if report.Verdict == health.Settling && !report.IsReady() {
+		heading += ", BUT THIS NODE IS NOT READY"
+	}
+	fmt.Fprintf(table, "%s\n%s\n", heading, report.Explanation)
 	for _, alarm := range report.Alarms {
 		fmt.Fprintf(table, "ALARM: %s\n", alarm)
 	}
@@ -164,6 +214,9 @@ func writeReport(output io.Writer, report *health.Report) error {
 		return table.Flush()
 	}
 	fmt.Fprintf(table, "\nNode\t%s at height %d, round %d; its last block is %.1f s old\n", report.Node, report.Height, report.Round, float64(report.BlockAgeMs)/1000)
+	if !report.ChainID.IsZero() {
+		fmt.Fprintf(table, "Chain\t%s\n", report.ChainID)
+	}
 	fmt.Fprintf(table, "Power\t%s answers and %s can vote; a quorum needs more than 66.7%%\n",
 		formatShare(report.AnsweringPower, report.TotalPower), formatShare(report.VotingPower, report.TotalPower))
 	fmt.Fprintf(table, "Clock\t%+d ms from the other validators\nDisk\t%.1f GB free", report.ClockOffsetMs, float64(report.DiskAvailableBytes)/1e9)

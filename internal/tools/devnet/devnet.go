@@ -178,6 +178,9 @@ func (d *Devnet) Start(ctx context.Context, names ...string) error {
 		if p.getPID() != 0 {
 			return nil
 		}
+		if err := d.adoptCopiedMark(p.homeDirectory); err != nil {
+			return err
+		}
 		command := exec.Command(d.options.Executable, "node", "--home", p.homeDirectory)
 		for _, override := range slices.Concat(d.options.Overrides, d.partitions.getOverrides(node.Name)) {
 			command.Args = append(command.Args, "--set", override)

@@ -1,0 +1,61 @@
+package signermark
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// minLegacyLifetime is less than the time in which a validator marks two heights, and more than a copy of the file takes.
+const minLegacyLifetime = 20 * time.Millisecond
+
+// Origin holds the metadata of a file that tells it from its copies. It is zero on a file system other than vfs.OS.
+type Origin struct {
+	// BirthTime is zero if the file system does not store it.
+	BirthTime, modificationTime time.Time
+	inode                       uint64
+}
+
+// ReadOrigin returns the origin of the file at path.
+func ReadOrigin(fileSystem vfs.FS, path string) (Origin, error) {
+	if _, isOS := fileSystem.(vfs.OS); !isOS {
+		return Origin{}, nil
+	}
+	return statOrigin(path)
+}
+
+// getID prefers the birth time, because a new file often gets the inode number of a deleted one, and a mount can change it.
+func (o Origin) getID() uint64 {
+	if o.BirthTime.IsZero() {
+		return o.inode
+	}
+	return uint64(o.BirthTime.UnixNano())
+}
+
+// isCopy reports whether the file is not the one into which storedID was written. Release 0.5.0 wrote 0. Its file is a copy if
+// it was modified before its birth, or if it got two heights at once.
+func (o Origin) isCopy(storedID uint64, hasTwoHeights bool) bool {
+	if storedID != 0 {
+		return storedID != o.getID()
+	}
+	lifetime := o.modificationTime.Sub(o.BirthTime)
+	return !o.BirthTime.IsZero() && (lifetime < 0 || (hasTwoHeights && lifetime < minLegacyLifetime))
+}
+
+// CheckRecord returns why the signer record may be older than the validator's last signature, or nil. mark is the result of Open,
+// and context that of the node's next height: no release wrote a mark before types.Protocol4.
+func (f *File) CheckRecord(record, mark *consensus.VotingState, witnesses *Witnesses, context *types.Context) error {
+	switch {
+	case witnesses.Height > record.Position.Height && (mark == nil || witnesses.Height > mark.Position.Height):
+		return fmt.Errorf("%s shows that this validator signed at height %d, above its signer record and its signer mark", witnesses.Path, witnesses.Height)
+	case f.isCopy:
+		return fmt.Errorf("the signer mark %s is a copy, as after a restore or a move", f.path)
+	case mark == nil && record.Position.Height > 1 && context.Version >= types.ContextVersion4:
+		return fmt.Errorf("the signer mark %s is missing or damaged", f.path)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,20 @@
+package signermark
+
+import (
+	"io/fs"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func statOrigin(path string) (Origin, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_MTIME|unix.STATX_BTIME, &status); err != nil {
+		return Origin{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	origin := Origin{inode: status.Ino, modificationTime: time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec))}
+	if status.Mask&unix.STATX_BTIME != 0 && status.Btime.Sec != 0 {
+		origin.BirthTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))
+	}
+	return origin, nil
+}

@@ -1,0 +1,91 @@
+package signermark
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// signHeights marks the heights from first to last as one process does.
+func signHeights(directory string, first, last types.Height) {
+	file, _, err := Open(vfs.OS{}, filepath.Join(directory, "signer.mark"), chainID)
+	chaintest.Must(0, err)
+	witnesses := OpenWitnesses(vfs.OS{}, []string{directory}, chainID, crypto.Ed25519PublicKey{})
+	for height := first; height <= last; height++ {
+		chaintest.Must(0, file.Write(newRecord(height)))
+		witnesses.Advance(height)
+	}
+	chaintest.Must(0, file.Close())
+}
+
+func checkRecordAt(directory string, height types.Height) error {
+	file, mark, err := Open(vfs.OS{}, filepath.Join(directory, "signer.mark"), chainID)
+	chaintest.Must(0, errors.Join(err, file.Close()))
+	witnesses := OpenWitnesses(vfs.OS{}, []string{directory}, chainID, crypto.Ed25519PublicKey{})
+	return file.CheckRecord(new(newRecord(height)), mark, &witnesses, &types.Context{Version: types.ContextVersion4})
+}
+
+// waitForNextTimestamp exceeds the granularity of a file's times.
+func waitForNextTimestamp() { time.Sleep(minLegacyLifetime + 10*time.Millisecond) }
+
+func TestRecordIsUsedOnlyWithTheOriginalMark(t *testing.T) {
+	original, renamed, copied := filepath.Join(t.TempDir(), "mark"), filepath.Join(t.TempDir(), "mark"), filepath.Join(t.TempDir(), "mark")
+	signHeights(original, 5, 7)
+	waitForNextTimestamp()
+	chaintest.Must(0, errors.Join(os.CopyFS(copied, os.DirFS(original)), os.Rename(original, renamed)))
+	for directory, isUsed := range map[string]bool{renamed: true, copied: false, t.TempDir(): false} {
+		if err := checkRecordAt(directory, 7); (err == nil) != isUsed {
+			t.Errorf("CheckRecord of %s returns %v, expected the record to be used: %t", directory, err, isUsed)
+		}
+	}
+	if signHeights(copied, 9, 9); checkRecordAt(copied, 9) != nil {
+		t.Errorf("the copy is refused after the next signature: %v", checkRecordAt(copied, 9))
+	}
+}
+
+func TestWitnessExposesABackupThatIsWrittenIntoTheOriginalFile(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "signer.mark")
+	file, _, err := Open(vfs.OS{}, path, chainID)
+	chaintest.Must(0, errors.Join(err, file.Write(newRecord(5))))
+	backup, witnesses := chaintest.Must(os.ReadFile(path)), OpenWitnesses(vfs.OS{}, []string{directory}, chainID, crypto.Ed25519PublicKey{})
+	chaintest.Must(0, errors.Join(file.Write(newRecord(6)), file.Close()))
+	witnesses.Advance(6)
+	if chaintest.Must(0, os.WriteFile(path, backup, 0o600)); checkRecordAt(directory, 5) == nil || checkRecordAt(directory, 6) != nil {
+		t.Errorf("CheckRecord returns %v at height 5 and %v at height 6, expected an error only at 5", checkRecordAt(directory, 5), checkRecordAt(directory, 6))
+	}
+}
+
+func TestMarkOfRelease050IsToldFromItsCopies(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "signer.mark")
+	if signHeights(directory, 5, 6); chaintest.Must(ReadOrigin(vfs.OS{}, path)).BirthTime.IsZero() {
+		t.Skip("the file system stores no birth time")
+	}
+	content := chaintest.Must(os.ReadFile(path))
+	for slot := range slices.Chunk(content, slotBytes) {
+		clear(slot[fileIDOffset:])
+		binary.BigEndian.PutUint32(slot, computeChecksum(slot))
+	}
+	waitForNextTimestamp()
+	if chaintest.Must(0, os.WriteFile(path, content, 0o600)); checkRecordAt(directory, 6) != nil {
+		t.Errorf("the original is refused: %v", checkRecordAt(directory, 6))
+	}
+	// A plain copy is modified at its birth, and one that preserves times before it.
+	for _, lifetime := range []time.Duration{0, -time.Hour} {
+		chaintest.Must(0, errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600)))
+		chaintest.Must(0, os.Chtimes(path, time.Time{}, chaintest.Must(ReadOrigin(vfs.OS{}, path)).BirthTime.Add(lifetime)))
+		if checkRecordAt(directory, 6) == nil {
+			t.Errorf("a copy that was modified %v after its birth is accepted", lifetime)
+		}
+	}
+}
