@@ -224,6 +224,9 @@ func (s *stateSync) fetchSnapshot(source *peer, proof *commitProof, snapshotByte
 	s.downloads.fetchVerified(source, objectKey{kind: snapshotObject, index: uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
 		// net.Buffers reads the chunks without joining them, and releases each one once it is read.
 		state, err = chain.RestoreState(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme, proof.commit.NextContext)
+		if err == nil && s.config.StageSnapshot != nil {
+			s.config.StageSnapshot(state)
+		}
 		return err
 	}, func(isValid bool) {
 		if !isValid || proof.getHeight() <= s.local.getTip() || s.catchUp.hasRefusedBlock {
@@ -256,6 +259,9 @@ func (s *stateSync) installSnapshot(source *peer, state *chain.State, proof *com
 }
 
 func (s *stateSync) finishStateSync(source *peer, isSuccessful bool) {
+	if err := s.config.Store.DiscardStagedSnapshot(); err != nil {
+		s.config.Logger.Warn("cannot remove the staged snapshot", "error", err)
+	}
 	s.isActive, s.hasFailed, source.snapshotHeight = false, !isSuccessful, 0
 	s.advanceSync()
 }

@@ -57,6 +57,8 @@ type Config struct {
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))
 	// AdoptProtocol precedes ApplyBlock at a height that View.IsLeavingProtocol1, with the certified context after that height.
 	AdoptProtocol func(nextContext types.Context)
+	// StageSnapshot, which may be nil, prepares InstallSnapshot in the background, with the writes that take long.
+	StageSnapshot func(state *chain.State)
 	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable. It first
 	// passes the node's context to checkTip, in the same step, and fails if that does.
 	InstallSnapshot func(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error))

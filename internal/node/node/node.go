@@ -162,7 +162,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	if err := n.openNetwork(listener); err != nil {
 		return err
 	}
-	if err := n.openReplica(halt); err != nil {
+	if err := n.openReplica(ctx, halt); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.replica.Close()) }()
@@ -217,10 +217,10 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	return errors.Join(group.Wait(), n.replica.GetStatus().HaltCause)
 }
 
-func (n *node) openReplica(halt func(error)) (err error) {
+func (n *node) openReplica(ctx context.Context, halt func(error)) (err error) {
 	settings := &n.home.Config
 	replicaConfig := replica.Config{
-		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, NodeKey: n.home.NodeKey,
+		Context: ctx, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, NodeKey: n.home.NodeKey,
 		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(settings.AccountsFile) },
 		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, NewLoop: n.newLoop,
 		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, Metrics: n.metrics.registry,

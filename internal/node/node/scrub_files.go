@@ -56,5 +56,5 @@ func (f *fileScrubber) scrubSnapshot(ctx context.Context, height types.Height) e
 		}
 	}
 	snapshot := f.state.CaptureSnapshot()
-	return blockStore.SaveSnapshot(snapshot.GetHeight(), snapshot)
+	return blockStore.SaveSnapshot(snapshot.GetHeight(), store.CancelableSnapshot{Context: ctx, Snapshot: snapshot})
 }

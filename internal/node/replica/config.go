@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"time"
@@ -31,6 +32,8 @@ const (
 
 // Config holds a replica's identity, environment and options. A zero option selects its default.
 type Config struct {
+	// Context cancels the write of a downloaded snapshot, for which a loop that stops would wait.
+	Context context.Context
 	Genesis *types.Genesis
 	// OpenAccountsFile is called only if no snapshot is usable.
 	OpenAccountsFile func() (io.ReadCloser, error)

@@ -5,6 +5,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type Replica struct {
 	status    atomic.Pointer[Status]
 	inbox     *inbox.Inbox
 	mark      signerMark
+	// stagingErr passes the result of stageSnapshot to installSnapshot. State sync never runs the two at once.
+	stagingErr error
 	// certified is the commit certificate that consensus holds, or nil.
 	certified atomic.Pointer[types.SignedStatement]
 
@@ -93,7 +96,7 @@ func Open(config Config) (*Replica, error) {
 	config.Timing = cmp.Or(config.Timing, consensus.NewDefaultTiming())
 	config.SliceInterval = cmp.Or(config.SliceInterval, DefaultSliceInterval)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, DefaultSnapshotInterval)
-	config.Store.Logger = config.Logger
+	config.Store.Logger, config.Context = config.Logger, cmp.Or(config.Context, context.Background())
 	log, err := store.Open(config.FS, config.DataDirectory, config.Store)
 	if err != nil {
 		return nil, err
@@ -109,6 +112,9 @@ func Open(config Config) (*Replica, error) {
 
 func (r *Replica) buildComponents() error {
 	if err := r.checkStoredHalt(); err != nil {
+		return err
+	}
+	if err := r.Store.DiscardStagedSnapshot(); err != nil {
 		return err
 	}
 	record, err := r.readRecord()
@@ -207,7 +213,7 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 		commit := r.certified.Load()
 		return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)
 	}
-	config.InstallSnapshot = r.installSnapshot
+	config.StageSnapshot, config.InstallSnapshot = r.stageSnapshot, r.installSnapshot
 	config.GetParent = func(height types.Height) transport.PeerID {
 		return r.Overlay.GetTopology().Parents[height%overlay.TreeCount]
 	}

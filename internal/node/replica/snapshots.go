@@ -110,6 +110,11 @@ func (r *Replica) writeSnapshotChunks(save *snapshotSave) {
 	})
 }
 
+// stageSnapshot writes the file of installSnapshot, which would block the consensus loop.
+func (r *Replica) stageSnapshot(state *chain.State) {
+	r.stagingErr = r.Store.StageSnapshot(store.CancelableSnapshot{Context: r.config.Context, Snapshot: state.CaptureSnapshot()})
+}
+
 // installSnapshot replaces the state with one that state sync has verified.
 func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error)) {
 	r.postStep(func() {
@@ -122,7 +127,11 @@ func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, check
 			done(err)
 			return
 		}
-		if r.haltOnError(r.Store.ResetTip(commit)) || r.haltOnError(r.Store.SaveSnapshot(height, state.CaptureSnapshot())) {
+		if err := r.config.Context.Err(); err != nil {
+			done(err)
+			return
+		}
+		if r.haltOnError(r.stagingErr) || r.haltOnError(r.Store.ResetTip(commit)) || r.haltOnError(r.Store.SaveStagedSnapshot(height)) {
 			done(r.counters.HaltCause)
 			return
 		}

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -114,6 +116,30 @@ func TestRestartSnapshotIsCanceledOnlyOnASlowDisk(t *testing.T) {
 			if names := chaintest.Must(disk.ListDirectory("data/snapshots")); len(names) != expectedCount {
 				t.Errorf("%T has the snapshot files %v, expected %d", disk, names, expectedCount)
 			}
+		}
+	})
+}
+
+func TestDownloadedSnapshotIsWrittenCancelablyAndSavedInConstantTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const byteCount = 40 * vfs.ChunkBytes
+		disk := &throttledFS{FS: crashfs.New()}
+		blockStore := chaintest.Must(store.Open(disk, "data", store.Options{}))
+		defer blockStore.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := blockStore.StageSnapshot(store.CancelableSnapshot{Context: ctx, Snapshot: bytes.NewReader(make([]byte, byteCount))})
+		if names := chaintest.Must(disk.ListDirectory("data/snapshots")); !errors.Is(err, context.DeadlineExceeded) || len(names) > 0 {
+			t.Fatalf("the canceled write returns %v and leaves %v, expected DeadlineExceeded and no file", err, names)
+		}
+		chaintest.Must(0, blockStore.StageSnapshot(bytes.NewReader(make([]byte, byteCount))))
+		if heights := chaintest.Must(blockStore.ListAllSnapshots()); len(heights) > 0 {
+			t.Fatalf("a staged snapshot is listed at the heights %v, which a restart would take for a loss of the log", heights)
+		}
+		startTime := time.Now()
+		chaintest.Must(0, blockStore.SaveStagedSnapshot(7))
+		if elapsed, size := time.Since(startTime), chaintest.Must(blockStore.OpenSnapshot(7)).Size(); elapsed > 2*diskSyncTime || size != byteCount {
+			t.Errorf("saving took %v for %d bytes, expected at most %v for %d", elapsed, size, 2*diskSyncTime, byteCount)
 		}
 	})
 }

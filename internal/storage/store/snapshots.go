@@ -74,12 +74,17 @@ func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot i
 	if err == nil && kind == RestartSnapshot {
 		err = s.removeSnapshots(RestartSnapshot, 1, height)
 	} else if err == nil {
-		err = errors.Join(s.removeSnapshots(RegularSnapshot, s.options.SnapshotCount, height), s.removeSnapshots(RestartSnapshot, 0))
+		err = s.removeReplacedSnapshots(height)
 	}
 	if err != nil {
 		return fmt.Errorf("save snapshot of height %d: %w", height, err)
 	}
 	return nil
+}
+
+// removeReplacedSnapshots follows the save of a RegularSnapshot of height.
+func (s *Store) removeReplacedSnapshots(height types.Height) error {
+	return errors.Join(s.removeSnapshots(RegularSnapshot, s.options.SnapshotCount, height), s.removeSnapshots(RestartSnapshot, 0))
 }
 
 func (s *Store) getSnapshotPath(kind SnapshotKind, height types.Height) string {
