@@ -31,6 +31,8 @@ const (
 	MissingSignerRecord
 	MissingUpgrade
 	MissingKey
+	// NoObstacleAtStop accompanies CanVote at the stop for types.Protocol4. Release 0.4.0 claims CanVote there too, and never sends this.
+	NoObstacleAtStop
 )
 
 // String returns the cause that a report shows after the validator's name.

@@ -109,6 +109,8 @@ type Observation struct {
 	IsOriginAmbiguous bool
 	// OldProtocol is the node's protocol while it is below the stop for types.Protocol4, and otherwise 0.
 	OldProtocol types.ProtocolVersion
+	// IsProtocol4Due says that the node is at that stop, and RunsProtocol4 that the chain runs types.Protocol4.
+	IsProtocol4Due, RunsProtocol4 bool
 	// HasUnmarkedLock says that the node is at that stop, and has locked a block without the upgrade marker.
 	HasUnmarkedLock bool
 	Validators      *types.ValidatorSet
@@ -252,6 +254,8 @@ func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
 			cause = fmt.Sprintf("behind at height %d", answer.Height)
 		case !answer.CanVote:
 			cause = answer.Obstacle.String()
+		case o.isOfEarlierRelease(answer, true):
+			cause = MissingUpgrade.String()
 		default:
 			r.VotingPower += validator.Power
 			continue
@@ -273,11 +277,11 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 	case o.IsStalled && o.DiskSizeBytes > 0 && o.DiskAvailableBytes < fullDiskBytes:
 		return NodeProblem, fullDiskExplanation
 	case o.IsStalled && o.State.Height < networkHeight && (o.HasSeenFork || o.HasSeenForeignContext):
-		return NodeProblem, fmt.Sprintf("The network is at height %d, on a branch that does not continue this node's chain. "+
+		return NodeProblem, fmt.Sprintf(branchPrefix+"%d, on a branch that does not continue this node's chain. "+
 			"This node does not catch up. Keep its data, and see docs/runbooks.md.", networkHeight)
 	case o.IsStopped:
-		return NodeProblem, stoppedPrefix + "Install the new version and restart this node. " +
-			fmt.Sprintf("Its completed_upgrades must list %q.", o.MissingUpgrades)
+		return NodeProblem, stoppedPrefix + fmt.Sprintf("Install the release that implements %q, and restart this node. ", o.MissingUpgrades) +
+			"Add a name to completed_upgrades only after that: with this release, the node would pass the stop under the old rules."
 	case o.State.Height+MaxLag < networkHeight && o.LacksHistoryProof:
 		return NodeProblem, fmt.Sprintf(behindPrefix+"the network is at height %d. It fetches every block, because no peer has proved "+
 			"that its snapshot extends this node's chain. If its height does not rise, the peers lack those blocks or are on another branch.", networkHeight)
@@ -312,13 +316,22 @@ func (o *Observation) isRefused() bool {
 	return o.IsStalled && 3*o.RefusingPower > o.Validators.GetTotalPower()
 }
 
+// isOfEarlierRelease reports whether a validator votes at a stalled stop for types.Protocol4, and may do so in protocol 3.
+func (o *Observation) isOfEarlierRelease(answer Answer, _ bool) bool {
+	return o.IsProtocol4Due && o.IsStalled && answer.CanVote && answer.Height == o.State.Height && answer.Obstacle != NoObstacleAtStop
+}
+
 func (o *Observation) explainMissingVotes() string {
 	sumPower := func(obstacle Obstacle) types.Power {
 		_, power := o.listValidators(func(answer Answer, _ bool) bool { return answer.Obstacle == obstacle })
 		return power
 	}
 	silentNames, _ := o.listValidators(func(_ Answer, hasAnswered bool) bool { return !hasAnswered })
+	_, earlierReleasePower := o.listValidators(o.isOfEarlierRelease)
 	switch {
+	case earlierReleasePower > 0:
+		return "The chain has stopped for protocol 4, and some validators vote there with an earlier release. It resumes when they have installed " +
+			"this one. Release 0.4.0 must not have the stop's name in completed_upgrades."
 	case sumPower(MissingUpgrade) > 0:
 		return "The chain has stopped for an upgrade, and resumes when the validators that are not upgraded have installed it."
 	case sumPower(MissingSignerRecord) > 0 && silentNames != "":
@@ -331,6 +344,10 @@ func (o *Observation) explainMissingVotes() string {
 }
 
 func (r *Report) addNotices(o *Observation) {
+	if o.RunsProtocol4 {
+		r.Notices = append(r.Notices, "The chain runs protocol 4, whose rules have known bugs. Once all validators run this release, "+
+			"vote for --stop-for-upgrade protocol-5=HEIGHT, with a suffix if that name has served; see docs/runbooks.md.")
+	}
 	if o.IsOutsideSet {
 		r.Notices = append(r.Notices, "This node has a validator key, but is not in the current validator set.")
 	}

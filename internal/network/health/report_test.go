@@ -13,7 +13,7 @@ import (
 func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 	voting, backfilling := State{Height: 100, CanVote: true}, State{Height: 100, CanVote: true, LacksHistory: true}
 	wiped, restarted := State{Height: 100, Obstacle: MissingSignerRecord}, State{Height: 100, Obstacle: IncompleteFence}
-	ahead := State{Height: 200, CanVote: true}
+	ahead, atStop := State{Height: 200, CanVote: true}, State{Height: 100, CanVote: true, Obstacle: NoObstacleAtStop}
 	for name, test := range map[string]struct {
 		own                          Observation
 		peers                        []State
@@ -36,11 +36,13 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"behind in protocol 3":           {Observation{State: voting, OldProtocol: 3}, []State{ahead, ahead}, "behind", "protocol"},
 		"with an unmarked lock":          {Observation{State: voting, IsStalled: true, HasUnmarkedLock: true}, []State{voting, voting}, "vote again", "clocks"},
 		"undeclared origin":              {Observation{State: voting, IsOriginAmbiguous: true, FirmsWithoutReferenceFiles: []string{"f1"}}, []State{voting, voting}, "founding first-chain", "lacks usable"},
-		"without an upgrade":             {Observation{State: voting, IsStopped: true, MissingUpgrades: []string{"v2"}}, nil, `must list ["v2"]`, "protocol"},
+		"without an upgrade":             {Observation{State: voting, IsStopped: true, MissingUpgrades: []string{"v2"}}, nil, `release that implements ["v2"]`, "must list"},
 		"refused by one of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 10}, nil, "cut off", "refuse"},
 		"refused by two of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 20}, nil, "alarms [This validator may have been removed", "firewall"},
 		"behind a proven height":         {Observation{State: voting, ProvenHeight: 200}, []State{ahead}, "the network is at height 200", "Blocks are being"},
 		"catches up without a record":    {Observation{State: wiped}, []State{voting}, "does not vote yet", "Blocks are being"},
+		"split at the stop":              {Observation{State: atStop, IsStalled: true, IsProtocol4Due: true}, []State{atStop, voting, voting}, "v3 (not upgraded)", "v1 ("},
+		"protocol 4":                     {Observation{State: voting, RunsProtocol4: true}, []State{voting, voting}, "protocol-5=HEIGHT, with", "alarms [The"},
 		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
 		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
 		"lost archive":                   {Observation{State: backfilling, IsArchiveIncomplete: true, MissingHeights: "1 to 9"}, nil, "run zuvaro archive repair", "and is backfilling"},
@@ -79,5 +81,12 @@ func TestSettlingNodeIsHealthyOnlyIfItMeetsEveryCondition(t *testing.T) {
 		if report.Verdict != Settling || report.IsHealthy() != isReady {
 			t.Errorf("the verdict is %s and IsHealthy %t, expected settling and %t", report.Verdict, report.IsHealthy(), isReady)
 		}
+	}
+}
+
+func TestNodeThatHasSeenAForkCountsAsBehind(t *testing.T) {
+	report := Diagnose(Observation{Validators: newValidators(t), IsStalled: true, HasSeenFork: true, ProvenHeight: 100})
+	if !strings.Contains(report.Explanation, "on a branch") || !report.IsBehind() {
+		t.Errorf("IsBehind is %t for %q, expected true for another branch", report.IsBehind(), report.Explanation)
 	}
 }

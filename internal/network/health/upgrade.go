@@ -7,9 +7,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// These start a Report.Explanation in release 0.4.0 too, whose report has no other field for the two states.
+// These start a Report.Explanation in release 0.4.0 too, whose report has no other field for these states.
 const (
 	behindPrefix  = "This node is behind: "
+	branchPrefix  = "The network is at height "
 	stoppedPrefix = "The firms voted to stop the chain for an upgrade that this node lacks. "
 )
 
@@ -24,8 +25,10 @@ func GetUpgradeAdvice(protocol types.ProtocolVersion) string {
 	return fmt.Sprintf(format, protocol, max(protocol+1, types.Protocol3))
 }
 
-// IsBehind reports whether the node trails the network, and tries to catch up.
-func (r *Report) IsBehind() bool { return strings.HasPrefix(r.Explanation, behindPrefix) }
+// IsBehind reports whether the node trails the network. One that has seen a fork says that it is on another branch instead.
+func (r *Report) IsBehind() bool {
+	return strings.HasPrefix(r.Explanation, behindPrefix) || strings.HasPrefix(r.Explanation, branchPrefix)
+}
 
 // IsStoppedForProtocol4 reports whether the node, which is of an earlier release, waits at a stop for types.Protocol4.
 func (r *Report) IsStoppedForProtocol4() bool {

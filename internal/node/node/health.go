@@ -132,6 +132,8 @@ func (n *node) getHealthState() health.State {
 		state.Obstacle = health.MissingSignerRecord
 	case !status.IsRecovered:
 		state.Obstacle = health.IncompleteFence
+	case view.IsProtocol4Due:
+		state.CanVote, state.Obstacle = true, health.NoObstacleAtStop
 	default:
 		state.CanVote = true
 	}
@@ -211,7 +213,8 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 			observation.RefusingPower += validator.Power
 		}
 	}
-	observation.HasUnmarkedLock = status.HasUnmarkedLock
+	observation.HasUnmarkedLock, observation.IsProtocol4Due = status.HasUnmarkedLock, view.IsProtocol4Due
+	observation.RunsProtocol4 = view.Protocol == types.Protocol4 && !n.isCatchingUp()
 	observation.HasOverdueBundle = n.checkBundles() != nil
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.IsIndexIncomplete = n.checkAllIndexes() != nil

@@ -2,9 +2,11 @@ package processtest
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
@@ -13,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
@@ -105,4 +108,26 @@ func TestCopyOfAWholeDevnetResumes(t *testing.T) {
 	t.Cleanup(func() { _ = chaintest.Must(devnet.Open(directory, devnet.LaunchOptions{})).Close() }) // Its error is that of a process that has ended.
 	devnettest.Run(t, 0, "devnet", "up", "--dir", directory)
 	runCommand(t, 0, "transfer submit %s --devnet %s", writeTemporaryFile(t, "copy.csv", paymentHeader+"101,201,1,USD,in-the-copy,\n"), directory)
+}
+
+func TestAgreedHeightIsNotBelowAnAcknowledgedPayment(t *testing.T) {
+	const recreate = "node recreate-signer-record --accept-double-signing-risk --agreed-height 0 --home %s"
+	c := &consortium{Devnet: devnettest.Start(t, devnettest.NewInitOptions(t, 1)), t: t}
+	payments, receipts, receiptSets := writeTemporaryFile(t, "payment.csv", paymentHeader+"101,102,1,USD,INV-1,\n"), t.TempDir(), t.TempDir()
+	c.runOnline(0, "transfer submit %s --receipts %s", payments, receipts)
+	c.runOnline(0, "transfer submit %s --receipt-set %s", payments, filepath.Join(receiptSets, "payments.receipts"))
+	c.stopNodes("v000")
+	home := c.GetHomeDirectory("v000")
+	requireNoError(t, errors.Join(c.Wipe("v000"), os.RemoveAll(filepath.Join(home, "mark"))))
+	expectText(t, runCommand(t, 1, recreate, home), ".v000-mark", "was committed")
+	c.loseMark("v000")
+	for _, directory := range []string{receipts, receiptSets} {
+		expectText(t, runCommand(t, 1, recreate+" --receipts %s", home, directory), directory, "was committed, and the agreed height is 0")
+	}
+
+	var violation error
+	if devnettest.NewCommand(t, strings.Fields(fmt.Sprintf(recreate, home))...).Run() == nil {
+		violation = errors.New("without a mark, a witness, a peer or a receipt, the command accepts a height below the payment")
+	}
+	knownissue.ExpectFailure(t, "low-agreed-height", violation)
 }

@@ -3,18 +3,22 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 func newRecreateSignerRecordCommand() *cobra.Command {
 	var flags homeFlags
 	var declarations node.Declarations
 	var agreedHeight uint64
+	var receiptDirectories []string
 	command := &cobra.Command{
 		Use:   "recreate-signer-record --home DIR",
 		Short: "Resume a chain on which a third of the power lost its disks",
@@ -36,7 +40,8 @@ within 8 s is ahead.
 A signer mark can refuse, but it can be stale, so it replaces neither of two required flags. With a lost
 or stale mark the validator may contradict itself, be named, and lose its bond: that is
 --accept-double-signing-risk. And no answer proves where the chain ended: take --agreed-height from
-every firm's validators and latest receipts, never from this node alone.`,
+every firm's validators and latest receipts, never from this node alone. Pass the firms'
+receipts with --receipts, and the command refuses a height below any of them.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			home, err := config.LoadHome(flags.directory, flags.overrides...)
@@ -45,6 +50,9 @@ every firm's validators and latest receipts, never from this node alone.`,
 			}
 			if command.Flags().Changed("agreed-height") {
 				declarations.AgreedHeight = new(types.Height(agreedHeight))
+				if err := checkAgreedHeight(home.Genesis, *declarations.AgreedHeight, receiptDirectories); err != nil {
+					return err
+				}
 			}
 			tip, err := node.RecreateSignerRecord(command.Context(), home, declarations)
 			if errors.Is(err, node.ErrRiskNotAccepted) {
@@ -62,5 +70,61 @@ every firm's validators and latest receipts, never from this node alone.`,
 	command.Flags().StringSliceVar(&declarations.LostPeers, "lost-validators", nil, "`NAMES` or node keys of the validators whose blocks are given up")
 	command.Flags().BoolVar(&declarations.IgnoresUnknownNodes, "ignore-unknown-nodes", false, "give up the blocks of every node outside the known validator set")
 	command.Flags().Uint64Var(&agreedHeight, "agreed-height", 0, "the last committed `HEIGHT`, by every firm's validators and receipts")
+	command.Flags().StringArrayVar(&receiptDirectories, "receipts", nil, "`DIR` of a firm's latest receipts and receipt sets (repeatable)")
 	return command
+}
+
+// checkAgreedHeight refuses a height below a proof in directories. A file that does not verify is refused too.
+func checkAgreedHeight(genesis *types.Genesis, agreedHeight types.Height, directories []string) error {
+	anchor, err := verify.NewGenesisAnchor(genesis, verify.NewCachingScheme(types.BLSScheme{}))
+	if err != nil {
+		return err
+	}
+	for _, directory := range directories {
+		names, setNames, err := listProofFiles(directory)
+		if err != nil {
+			return newUsageError(err)
+		}
+		for index, name := range slices.Concat(names, setNames) {
+			path, readProof := filepath.Join(directory, name), readProofFile
+			if index >= len(names) {
+				readProof = exportHighestReceipt
+			}
+			content, err := readProof(path)
+			if err != nil {
+				return newUsageError(fmt.Errorf("%s: %w", path, err))
+			}
+			switch verdict := verify.CheckProofs(anchor, content); {
+			case verdict.Block == nil:
+				return newUsageError(fmt.Errorf("%s proves no block of this chain: %s: %s", path, verdict.Result, verdict.Reason))
+			case verdict.Height > agreedHeight:
+				return fmt.Errorf("%s proves that height %d was committed, and the agreed height is %d: catch up from a node, backup or archive "+
+					"that has that height. If no copy survives, found a successor chain", path, verdict.Height, agreedHeight)
+			}
+		}
+	}
+	return nil
+}
+
+// exportHighestReceipt returns the last receipt of the receipt set at path.
+func exportHighestReceipt(path string) ([]byte, error) {
+	content, err := readReceiptSet(path)
+	if err != nil {
+		return nil, err
+	}
+	set, err := verify.DecodeReceiptSet(content)
+	if err != nil {
+		return nil, err
+	}
+	var highest types.Position
+	for position := range set.GetOutcomes() {
+		if position.Compare(highest) > 0 {
+			highest = position
+		}
+	}
+	receipt, err := set.ExportReceipt(highest)
+	if err != nil {
+		return nil, err
+	}
+	return verify.EncodeFile(receipt), nil
 }
