@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -63,11 +62,11 @@ func (n *node) checkVoting() error {
 
 // A node learns what it lacks only by catching up, so checkReferences and checkHistoryCopy fail until then.
 func (n *node) checkReferences() error {
-	return cmp.Or(n.checkReadiness(), n.checkIndex(), n.checkReferenceFiles())
+	return errors.Join(n.checkReadiness(), n.checkIndex(), n.checkReferenceFiles())
 }
 
 func (n *node) checkHistoryCopy() error {
-	return cmp.Or(n.checkReadiness(), n.checkBlocks(), n.checkHistoryTree(), n.checkStatements())
+	return errors.Join(n.checkReadiness(), n.checkBlocks(), n.checkHistoryTree(), n.checkStatements())
 }
 
 // checkReferenceFiles covers the same firms as checkIndex.
@@ -116,8 +115,10 @@ func registerReadinessHandlers(mux *http.ServeMux, checks []readinessCheck) {
 	mux.Handle("GET /readyz", newHealthHandler(func() error {
 		var causes []string
 		for _, condition := range listReadiness(checks) {
-			if !condition.IsReady && !slices.Contains(causes, condition.Cause) {
-				causes = append(causes, condition.Cause)
+			for cause := range strings.SplitSeq(condition.Cause, "\n") {
+				if !condition.IsReady && !slices.Contains(causes, cause) {
+					causes = append(causes, cause)
+				}
 			}
 		}
 		if len(causes) > 0 {

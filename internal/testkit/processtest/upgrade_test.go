@@ -50,6 +50,7 @@ func TestNodeCheckNamesEachProblem(t *testing.T) {
 	expectProblem(1, "validator_key_file="+old.getPath("home/validator.key"), "not this validator's key")
 	expectProblem(1, "genesis_file="+old.getPath("home/genesis.json"), "cannot rebuild")
 	expectProblem(1, "signer_mark_file=node.key/mark/signer.mark", "cannot be written")
+	expectProblem(1, `metrics.listen_address=""`, "metrics.listen_address is empty")
 	expectProblem(2, "node_key_file=absent.key", "node_key_file")
 	requireNoError(t, os.WriteFile(f.getPath("home/data/"+replica.KeyInUseFileName), nil, 0o600))
 	expectProblem(1, "name=halted", replica.KeyInUseFileName)

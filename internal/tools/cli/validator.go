@@ -119,16 +119,15 @@ func newValidatorSignCommand() *cobra.Command {
 
 // newValidatorUpdateCommand returns a command that rewrites the validator file of a home directory.
 func newValidatorUpdateCommand(use, summary string, update func(*config.Home, *types.Validator) error) *cobra.Command {
-	var homeDirectory string
+	var flags homeFlags
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.NoArgs}
-	addDirectoryFlag(command, &homeDirectory, "home", "the validator's home `DIR`")
-	requireFlags(command, "home")
+	flags.registerFlags(command)
 	command.RunE = runOffline(func(command *cobra.Command, _ []string) error {
-		home, err := config.LoadHome(homeDirectory)
+		home, err := config.LoadHome(flags.directory, flags.overrides...)
 		if err != nil {
 			return err
 		}
-		path := filepath.Join(homeDirectory, validatorFileName)
+		path := filepath.Join(flags.directory, validatorFileName)
 		file, err := readValidatorFile(path)
 		if index, isFounder := home.Genesis.Validators.FindNodeKey(home.NodeKey.GetPublicKey()); isFounder && errors.Is(err, os.ErrNotExist) {
 			file, err = &validatorFile{Validator: *home.Genesis.Validators.GetValidator(index)}, nil // A devnet's home has no such file.

@@ -47,6 +47,9 @@ func CheckHome(ctx context.Context, home *config.Home) (state *chain.State, prob
 		return nil, []error{fmt.Errorf("this release cannot rebuild the node's state: %w", err)}
 	}
 	problems = slices.Concat(checkStops(state, home.Config.CompletedUpgrades), checkSigner(home, state, record), checkReferenceFiles(home))
+	if state.GetView().Protocol < types.Protocol4 && home.Config.Metrics.ListenAddress == "" {
+		problems = append(problems, errors.New("metrics.listen_address is empty, and --previous-binary reads the node's status there; set it"))
+	}
 	return state, problems
 }
 
