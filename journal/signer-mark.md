@@ -56,4 +56,36 @@ corruptions. Without those losses the mark would hide every bug of the fence. Wi
 The simulator found one mistake: the raised record was at first only in memory, so a node answered a position that its log did not hold.
 It is now appended at the start.
 
-A mark that is lost or rolled back with the data remains an assumption. Two copies of a key on two machines have two marks, and are not stopped by them.
+Two copies of a key on two machines have two marks, and are not stopped by them.
+
+## A mark that knows its copies
+
+Release 0.5.0 trusted any mark, and a record without one. With the default path, [a restored home](bugs/home-backup-rolls-back-mark.md) signed again.
+
+| Option | Result |
+|---|---|
+| A default path outside the home | Not enough, and not built. A unit of 0.4.0 may write only the home, a new path abandons the old marks, and a restore on a new machine has no mark at either |
+| An alarm while the mark is inside the home | A warning, which prevents nothing |
+| Asking peers for this validator's last vote | The fence does: a peer's position comes with its certificate, and `detectRollback` finds the own signature. In the case, the only peer that knows is down, and waiting for every peer lets a silent one block an ordinary restart |
+| The file's change time against a time in the slot | Not built. `chown -R`, a clock step, or a slot torn by a power loss of all nodes would look like a restore, and halt the chain |
+| A new file for each write | Not built. It doubles the syncs between a commit and its confirm |
+| A restored validator counts once every other has answered | Not built. It spares the command after a move of all nodes, but signs again if all were restored, or if the others are stale |
+| **The file's identity in each slot, witnesses, and no record without an original mark** | Chosen |
+
+- A slot ends in the birth time of its file, or the inode number where there is none. A rename keeps that, and no copy does. The inode number alone
+  is weak, because ext4 gives a new file the number of the one just deleted. The bytes were padding, so 0.5.0 reads the new file, and the mark stays where it is.
+- A file of 0.5.0 has no identity. It is a copy if it was modified before its birth (`cp -a`, `tar`, `rsync -a`), or holds two heights that were written within 20 ms (`cp`).
+- `cp` over an existing file keeps the identity. So an empty **witness** file carries the height in its name. It is renamed after the mark's sync and never synced, so a power loss can only lower it.
+  If the mark is inside the home, another witness lies beside the home where that is writable. That one also exposes a backup from before the first start, one of 0.4.0, and a snapshot of the home's volume.
+- A record of protocol 4 above height 1 without any mark is treated alike. A validator therefore writes its mark with its first record, also if it signs nothing.
+
+In each case consensus gets no record, with the higher of record, mark and witness as the floor of its fence. The validator neither answers position requests nor counts itself, so restored
+validators form no quorum, and no message is new. The state is not stored: the cause persists until the node has recovered and written a new mark. An ordinary restart waits for nobody new.
+
+The price is availability. A moved home looks like a restored one, so a moved validator waits for a commit, and one with a third of the power needs `recreate-signer-record`.
+`devnet` adopts the marks of a devnet that was copied as a whole. The faulty nodes of the scenarios run copies of one home on purpose, so the check is an option of `node.Run` that the program always sets.
+
+**What remains.** These have the bytes and the metadata of a machine that was switched off, so only the fence guards them:
+
+- an image of every volume that holds the mark and its witnesses;
+- on a new machine, or where nothing beside the home is writable, a home from before its first start or before the stop for protocol 4.
