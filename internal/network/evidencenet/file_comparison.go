@@ -113,14 +113,20 @@ func (c *fileComparison) addFile(fileNumber int, data []byte) error {
 
 // compareProvenBlock compares the branch of a file with the node's chain. It fails as addFile does.
 func (c *fileComparison) compareProvenBlock(branch *submittedBranch) error {
+	lastEpoch := c.config.LightClient.GetLastEpoch()
 	isForeign, err := c.compareWithOwnChain(branch.Branch, !branch.isConclusive)
 	if certificates := branch.GetCertificates(); err == nil {
 		err = c.checkSetIsFixed(branch.file.EpochProofs, &certificates[len(certificates)-1])
 	}
-	if err == nil {
-		c.countDeferred(c.open, c.section, branch.GetHeight())
-	} else if !isForeign && !branch.isFork {
+	if err != nil {
+		if isForeign || branch.isFork {
+			return nil
+		}
 		return err
+	}
+	c.countDeferred(c.open, c.section, branch.GetHeight())
+	if deferred := c.newDeferredFile(branch.file.Envelope, branch.file.EpochProofs, lastEpoch); deferred != nil {
+		c.open.deferredFiles = append(c.open.deferredFiles, deferred)
 	}
 	return nil
 }

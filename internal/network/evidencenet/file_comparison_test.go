@@ -159,3 +159,35 @@ func TestCommitsOfAdjacentHeightsWithABrokenLinkNameTheirSigners(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "broken-parent-link-names-nobody", violation)
 }
+
+func TestDeferredProofConvictsItsSignersAtTheHandoverThatItDenies(t *testing.T) {
+	parameters := defaults
+	parameters.EpochLength = 16
+	cluster := newTestCluster(t, 7, parameters, 2, 3, 4, 5, 6)
+	cutoff, forged := cluster.forgeFutureCommit(798), cluster.forgeFutureCommit(801)
+	cutoff.Header.Context.NextValidatorsHash = cutoff.Header.Context.ValidatorsHash
+	cutoff.Commit = cluster.sign(cutoff.Header.GetStatement(types.Precommit, 0), cluster.faulty...).GetCertificate()
+	forged.EpochProofs = []*types.EpochProof{{Header: cutoff.Header, Commit: cutoff.Commit}}
+	if result, err := cluster.submit(0, evidencenet.Submission{ProofFiles: [][]byte{forged.Encode()}}); err != nil || len(result.Cases) > 0 || result.DeferredCount != 1 {
+		t.Fatalf("got %+v and error %v, expected one deferred proof", result, err)
+	}
+	cluster.restartAfterPowerLoss(0)
+	// The first cutoff keeps the set. Then a conviction removes validator 6.
+	cluster.runToHeight(17)
+	cluster.sendEvidence(1, 0, cluster.newDoubleVote(2, 6))
+	handoverHeight := parameters.EpochLength.GetCutoffHeight(1)
+	cluster.runToHeight(handoverHeight)
+	cluster.expectCommit()
+	convictedCount := 0
+	for offense := range cluster.commitHeights {
+		if offense.Class == types.Lunatic && offense.Height == handoverHeight {
+			convictedCount++
+		}
+	}
+	if cluster.expectForkAlarm(0); convictedCount < 3 {
+		t.Errorf("%d of 7 validators are convicted of denying the handover, expected over a third", convictedCount)
+	}
+	if names := modelchain.Must(cluster.nodes[0].disk.ListDirectory("data/evidence/deferred")); len(names) > 0 {
+		t.Errorf("the deferred files %v remain", names)
+	}
+}

@@ -42,6 +42,7 @@ func (s *Service) pollHistory() {
 	s.committed.tip, s.history.polledTip = max(s.committed.tip, s.history.polledTip), s.getSection().GetView().GetHeight()-1
 	s.history.scanFailureCount = 0
 	s.scanBlocks()
+	s.compareDeferredFiles()
 	s.revisitSkippedHeights()
 }
 

@@ -75,6 +75,7 @@ type Service struct {
 	pending     *pendingLog
 	committed   *committedLog
 	forks       *forkStore
+	deferred    *deferredStore
 	scheduler   *scheduler
 	votes       *voteChecker
 	forwarder   *forwarder
@@ -139,6 +140,9 @@ func (s *Service) openFiles() (content pendingContent, err error) {
 	}
 	s.statements = &statementLog{directory: statementDirectory}
 	if s.forks, err = openForkStore(s.environment, filepath.Join(s.config.Directory, "forks")); err != nil {
+		return content, err
+	}
+	if s.deferred, err = openDeferredStore(s.environment, filepath.Join(s.config.Directory, "deferred")); err != nil {
 		return content, err
 	}
 	nextHeight := s.getSection().GetView().GetHeight()

@@ -116,8 +116,12 @@ func TestFailedSyncFailsTheSubmissionAndItsRepeatIsDurable(t *testing.T) {
 		submission := evidencenet.Submission{ProofFiles: [][]byte{test.newFile(cluster)}}
 		cluster.isolate(0)
 		cluster.nodes[0].disk.SetSyncError(syscall.EIO)
-		if _, err := cluster.submit(0, submission); !errors.Is(err, evidencenet.ErrNotStored) {
+		result, err := cluster.submit(0, submission)
+		if test.expected.ForkCount == 0 && !errors.Is(err, evidencenet.ErrNotStored) {
 			t.Errorf("%s: got error %v, expected ErrNotStored", name, err)
+		}
+		if test.expected.ForkCount > 0 && (err != nil || len(result.Cases) != 1 || result.UnexaminedCount != 1) {
+			t.Errorf("%s: got %+v and error %v, expected its evidence, counted as not kept", name, result, err)
 		}
 		cluster.nodes[0].disk.SetSyncError(nil)
 		modelchain.Must(cluster.submit(0, submission))

@@ -50,7 +50,7 @@ type SubmitResult struct {
 	// DeferredCount is the number of proofs and votes whose heights the node has yet to commit
 	// or to backfill. It keeps them, and compares them again then.
 	DeferredCount int
-	// UnexaminedCount is the number of items that the node discarded for lack of time, room or history. If it is
+	// UnexaminedCount is the number of items that the node discarded for lack of time, room or history, or could not store. If it is
 	// not 0 and there is no case, Submit fails with ErrOverloaded, ErrNotCompared or ErrIncomplete.
 	UnexaminedCount int
 	// ExpiredCount is the number of votes that were ignored because their height has expired.
@@ -60,9 +60,10 @@ type SubmitResult struct {
 // openSubmission collects the evidence that involves its statements until their conflicts are verified.
 type openSubmission struct {
 	// proofs is the evidence that was built or verified off the loop.
-	proofs       []*verifiedFile
-	certificates []types.EvidenceStatement
-	votes        []types.SignedStatement
+	proofs        []*verifiedFile
+	certificates  []types.EvidenceStatement
+	votes         []types.SignedStatement
+	deferredFiles []*deferredFile
 	// ownCertificates are those of the node's archive that votes are compared with.
 	ownCertificates []types.EvidenceStatement
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
@@ -113,7 +114,11 @@ func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResu
 func (s *Service) getResult(o *openSubmission) (SubmitResult, error) {
 	o.result.Cases = slices.DeleteFunc(o.result.Cases, func(found Case) bool { return s.checkFile(found.File) != nil })
 	if o.isNotStored {
-		return SubmitResult{}, fmt.Errorf("%w: submit to another node, or again later", ErrNotStored)
+		// The submitter may have no other source of a fork's file.
+		if o.result.Cases = slices.DeleteFunc(o.result.Cases, func(found Case) bool { return !found.Verdict.IsFork }); len(o.result.Cases) == 0 {
+			return SubmitResult{}, fmt.Errorf("%w: submit to another node, or again later", ErrNotStored)
+		}
+		o.result.UnexaminedCount, o.result.DeferredCount = o.result.UnexaminedCount+len(o.result.Cases), 0
 	}
 	if o.invalidErr != nil && len(o.result.Cases) == 0 {
 		return SubmitResult{}, o.invalidErr
@@ -196,7 +201,7 @@ func (s *Service) startSubmission(open *openSubmission) error {
 
 func (s *Service) answerSubmission(open *openSubmission) {
 	// Evidence, votes and deferred proofs must survive a crash once their submitter has an answer.
-	if err := errors.Join(s.pending.sync(), s.forks.save(), s.syncSubmittedStatements(open)); err != nil {
+	if err := errors.Join(s.pending.sync(), s.forks.save(), s.deferred.save(open), s.syncSubmittedStatements(open)); err != nil {
 		s.reportDiskError("sync submitted evidence", err)
 		open.isNotStored = true
 	}
