@@ -40,29 +40,17 @@ func (c *Client) GetTransfers(ctx context.Context, firmName string, references [
 func (c *Client) findPlainTransfers(ctx context.Context, f *firm, references []string, results []Result) {
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
-	rows := make([]*row, len(references))
+	queries := make([]types.Transfer, len(references))
 	for index, reference := range references {
-		rows[index] = &row{firm: f, transfer: types.Transfer{Reference: reference}}
+		queries[index].Reference = reference
 	}
-	if c.locateFirstUses(ctx, f, rows) != nil {
+	firstResults, err := c.FindFirstUses(ctx, f.Firm, queries)
+	if err != nil {
 		return // The single lookups report the cause, and need no index of a quorum.
 	}
-	deadline, _ := ctx.Deadline()
-	usedRows := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !isUsedPosition(r.firstUse) })
-	received := make(chan map[*row]Result, 1)
-	go func() {
-		received <- c.fetchFirstResults(deadline.Add(-c.options.Timeout), map[*firm][]*row{f: usedRows})
-	}()
-	var firstResults map[*row]Result
-	select {
-	case firstResults = <-received:
-	case <-ctx.Done():
-		return
-	}
-	for index, r := range rows {
-		first := firstResults[r]
+	for index, first := range firstResults {
 		switch outcome := first.GetOutcome(); {
-		case !isUsedPosition(r.firstUse) && f.earlierReferences.CheckUnused(types.ReferenceQuery{Reference: references[index]}) == nil:
+		case first.Status == "" && f.earlierReferences.CheckUnused(types.ReferenceQuery{Reference: references[index]}) == nil:
 			results[index] = Result{Status: StatusUnknown, Err: ErrNotFound}
 		case outcome != nil && outcome.Kind == types.TransferOutcome && outcome.GroupSize == 0 && outcome.GetReference() == references[index]:
 			results[index] = first

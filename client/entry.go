@@ -26,6 +26,8 @@ type row struct {
 	isUndecided bool
 	// isReferenceOriginal is Transfer.IsReferenceOriginal.
 	isReferenceOriginal bool
+	// isPositionOnly marks a row without a reference, which asks for whatever outcome is at firstUse.
+	isPositionOnly bool
 }
 
 // entry is the unit that gets its results together: one transfer, one group or one action. One

@@ -204,7 +204,7 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, transfers []typ
 		Firm: f.Firm, References: make([]string, len(transfers)), Terms: make([]uint64, len(transfers)), MinHeight: uint64(minHeight),
 	}
 	for index := range transfers {
-		message.References[index], message.Terms[index] = transfers[index].Reference, transfers[index].GetTerms()
+		message.References[index], message.Terms[index] = transfers[index].Reference, getLookupQuery(&transfers[index]).Terms
 	}
 	c.counters.referenceChecks.Add(1)
 	call := connect.NewRequest(message)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // Options tune a client. A zero field selects its default.
@@ -30,6 +31,9 @@ type Options struct {
 	// CrossCheckInterval is the time between comparisons of the latest verified block with another
 	// node's, while rows are pending (default 2 s).
 	CrossCheckInterval time.Duration
+	// EarlierReceipts are verified receipts of earlier runs. Like the blocks in the state directory, they keep the client
+	// from signing on another branch after a fork.
+	EarlierReceipts []*verify.ProofFile
 	// Logger receives the warning that the config's endpoints cannot replace a firm's own nodes, and
 	// those about the state directory (default slog.Default()).
 	Logger *slog.Logger

@@ -54,12 +54,18 @@ func (p *post) compareWithPayload(first *Result, response *zuvarov1.GetReceiptsR
 	if !p.hasOptionalFields() || outcome.Kind != types.ActionOutcome || outcome.Action.Hash == crypto.HashBytes(p.payload) {
 		return false, nil
 	}
+	payload, err := findPayload(first, response)
+	return err == nil && action.HaveSameContent(p.payload, payload), err
+}
+
+// findPayload returns the payload in response that has the hash of the action of first.
+func findPayload(first *Result, response *zuvarov1.GetReceiptsResponse) ([]byte, error) {
 	for _, subset := range response.GetSubsets() {
-		if payload := subset.GetPayloads()[first.Index]; types.Height(subset.GetBlock().GetHeight()) == first.Height && crypto.HashBytes(payload) == outcome.Action.Hash {
-			return action.HaveSameContent(p.payload, payload), nil
+		if payload := subset.GetPayloads()[first.Index]; types.Height(subset.GetBlock().GetHeight()) == first.Height && crypto.HashBytes(payload) == first.GetOutcome().Action.Hash {
+			return payload, nil
 		}
 	}
-	return false, fmt.Errorf("%w: the answer lacks the payload of the action at %v", verify.ErrInvalid, first.getPosition())
+	return nil, fmt.Errorf("%w: the answer lacks the payload of the action at %v", verify.ErrInvalid, first.getPosition())
 }
 
 func (r *row) getFurtherTransfers() []types.Transfer {
@@ -72,7 +78,7 @@ func (r *row) getFurtherTransfers() []types.Transfer {
 // isUsedBy reports whether outcome uses the reference of the row, or one that it posts. The caller compares the firm.
 func (r *row) isUsedBy(outcome *types.Outcome, context *types.Context) bool {
 	isUsed := func(transfer types.Transfer) bool {
-		return transfer.GetReferenceQuery().IsUsedInBlock(outcome, context)
+		return getLookupQuery(&transfer).IsUsedInBlock(outcome, context)
 	}
 	return isUsed(r.transfer) || slices.ContainsFunc(r.getFurtherTransfers(), isUsed)
 }

@@ -112,7 +112,7 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 		if position := result.getPosition(); position != row.firstUse {
 			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, position, row.firstUse)
 		}
-		if outcome := result.GetOutcome(); outcome.Firm != firmID || !row.isUsedBy(outcome, result.getContext()) {
+		if outcome := result.GetOutcome(); !row.isPositionOnly && (outcome.Firm != firmID || !row.isUsedBy(outcome, result.getContext())) {
 			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("an index names %v for reference %q, but that outcome does not use it", row.firstUse, row.transfer.Reference)}
 		} else if results[index].hasSameContent, err = row.post.compareWithPayload(&result, response); err != nil {
 			return nil, err

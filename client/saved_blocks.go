@@ -110,6 +110,7 @@ type commitRequest struct {
 func loadSavedBlocks(lifetime context.Context, directory string, chainID types.Hash, options Options) *savedBlocks {
 	saved := &savedBlocks{lifetime: lifetime, maxWait: options.Timeout / 2, logger: options.Logger}
 	saved.linkTimeout = min(max(firstLinkTimeout, options.HedgeDelay), saved.maxWait/2)
+	defer saved.addReceiptBlocks(options.EarlierReceipts)
 	if directory == "" {
 		return saved
 	}
@@ -144,6 +145,14 @@ func loadSavedBlocks(lifetime context.Context, directory string, chainID types.H
 		_ = os.Remove(saved.loaded[1].path)
 	}
 	return saved
+}
+
+// addReceiptBlocks adds to loaded the blocks of receipts, which have no file.
+func (s *savedBlocks) addReceiptBlocks(receipts []*verify.ProofFile) {
+	for _, file := range receipts {
+		s.loaded = append(s.loaded, &savedBlock{provenBlock: provenBlock{CommitProof: file.CommitProof, confirmation: file.GetConfirmation()}, epochProofs: file.EpochProofs})
+	}
+	slices.SortStableFunc(s.loaded, func(left, right *savedBlock) int { return cmp.Compare(right.GetHeight(), left.GetHeight()) })
 }
 
 // reportError returns err, which may be nil, with its remedy. It logs the first one.

@@ -130,6 +130,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [A feed of 250,000 entries a second](feed-throughput.md)
 - [The feed's cursor follows an acknowledgment](acknowledged-feed.md)
 - [Payment files: a declared layout](declared-file-layout.md)
+- [Changed references, reruns and truncated files](rerun-and-truncation.md)
 - [The desk's commands](desk-commands.md)
 - [The gateway and external keys](gateway.md)
 - [What the gateway may claim about a message](gateway-answers.md)

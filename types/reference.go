@@ -23,7 +23,7 @@ const ExtendedReferenceRule = 3
 // reference, or else one with a lookalike reference and the same terms.
 type ReferenceQuery struct {
 	Reference string
-	// Terms is Transfer.GetTerms or ActionTerms. Zero asks only for the identical reference.
+	// Terms is Transfer.GetTerms, ActionTerms or, only in a lookup, Transfer.GetPayeeTerms. Zero asks only for the identical reference.
 	Terms uint64
 }
 
@@ -33,12 +33,29 @@ func (t *Transfer) GetTerms() uint64 {
 	if t.Amount == 0 {
 		return ActionTerms
 	}
+	return t.hashTerms(uint64(t.Credit)) | 2
+}
+
+func (t *Transfer) hashTerms(payee uint64) uint64 {
 	var data [24]byte
 	binary.BigEndian.PutUint64(data[:], uint64(t.Debit))
-	binary.BigEndian.PutUint64(data[8:], uint64(t.Credit))
+	binary.BigEndian.PutUint64(data[8:], payee)
 	binary.BigEndian.PutUint64(data[16:], uint64(t.Amount))
-	return xxhash.Sum64(data[:]) | 2
+	return xxhash.Sum64(data[:])
 }
+
+// GetPayeeTerms is GetTerms with the number of CreditFirm in place of the credit account, bit 1 clear and bit 2 set, or 0
+// without a CreditFirm. Execution never compares them. They find a lookalike whichever account of the payee it credited.
+func (t *Transfer) GetPayeeTerms() uint64 {
+	payee := t.Options.GetFields().CreditFirm
+	if payee == nil {
+		return 0
+	}
+	return t.hashTerms(uint64(*payee))&^2 | 4
+}
+
+// HasPayeeTerms reports whether Terms is a result of GetPayeeTerms.
+func (q ReferenceQuery) HasPayeeTerms() bool { return q.Terms&6 == 4 }
 
 // GetReferenceQuery returns the query for t.
 func (t *Transfer) GetReferenceQuery() ReferenceQuery {
@@ -70,6 +87,8 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 	used := outcome.GetReferenceQuery()
 	if outcome.Status == StatusPending {
 		used.Terms = q.Terms
+	} else if q.HasPayeeTerms() {
+		used.Terms = outcome.Transfer.GetPayeeTerms()
 	}
 	return outcome.Status.UsesReference() && q.IsDuplicateOf(used)
 }

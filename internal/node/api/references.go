@@ -113,8 +113,11 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, que
 	if err := s.waitForHeight(ctx, height); err != nil {
 		return nil, store.Range{}, err
 	}
-	if uses, covered, err = s.getLocalReferences().FindChainUses(ctx, firm, queries); err != nil || covered.Last >= height {
-		return uses, covered, err
+	// The reference window extends the index, but has no payee terms.
+	if !slices.ContainsFunc(queries, types.ReferenceQuery.HasPayeeTerms) {
+		if uses, covered, err = s.getLocalReferences().FindChainUses(ctx, firm, queries); err != nil || covered.Last >= height {
+			return uses, covered, err
+		}
 	}
 	if err := s.waitForIndex(ctx, firm, height); err != nil {
 		return nil, covered, err

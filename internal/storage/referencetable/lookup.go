@@ -267,7 +267,7 @@ func (c *Candidates) compareEntry(entry referencelog.Entry, height types.Height,
 	for _, probe := range probes {
 		isSpellingEqual := entry.Spelling == probe.Spelling
 		if entry.Fingerprint == probe.Fingerprint && entry.IsEnd() == c.isForEnds &&
-			(isSpellingEqual || (entry.Terms == probe.Terms && c.queries[probe.Index].Terms != 0)) {
+			(isSpellingEqual || (entry.Terms == probe.Terms && c.queries[probe.Index].Terms != 0) || c.queries[probe.Index].HasPayeeTerms()) {
 			c.addCandidate(int(probe.Index), candidate{types.Position{Height: height, Index: entry.GetIndex()}, isSpellingEqual})
 		}
 	}

@@ -14,7 +14,8 @@ func TestCommandReportsAForkAgainstTheBlockOfAnEarlierRun(t *testing.T) {
 	restoreSecond, restoreThird := c.prepareRollback("v002"), c.prepareRollback("v003")
 	payments := writeTemporaryFile(t, "payment.csv", paymentHeader+"101,201,100.00,USD,INV-1,\n")
 	c.startNodes("v000", "v002", "v003")
-	c.runOnline(0, "transfer submit %s", payments)
+	receiptsDirectory, setPath := t.TempDir(), filepath.Join(t.TempDir(), "day.receipts")
+	c.runOnline(0, "transfer submit %s --receipts %s --receipt-set %s", payments, receiptsDirectory, setPath)
 	firstHeight := getAccount(t, c.Directory, "101").Height
 	c.stopNodes(c.ListNames("")...)
 
@@ -33,4 +34,10 @@ func TestCommandReportsAForkAgainstTheBlockOfAnEarlierRun(t *testing.T) {
 		t.Fatalf("got evidence files %v, expected one", evidencePaths)
 	}
 	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), evidencePaths[0]), `"is_fork": true`)
+
+	// Without the state directory, the receipts of the first run show its branch.
+	for flag, path := range map[string]string{"--receipts": receiptsDirectory, "--receipt-set": setPath} {
+		requireNoError(t, os.RemoveAll(statePath))
+		expectText(t, c.runOnline(1, "transfer submit %s "+flag+" %s", payments, path), "the chain has forked")
+	}
 }

@@ -93,6 +93,8 @@ func newActionRun(use, summary string, arguments cobra.PositionalArgs, build fun
 		}
 		if _, hasCode := errors.AsType[*exitError](err); hasCode {
 			return err
+		} else if errors.Is(err, payment.ErrNoFirmList) {
+			return newNotSubmittedError(err)
 		} else if err != nil {
 			return newUsageError(err)
 		}

@@ -19,8 +19,8 @@ type clientFlags struct {
 	devnetDirectory string
 	configPath      string
 	timeout         time.Duration
-	// maxPending is client.Options.MaxPending. It has no flag.
-	maxPending int
+	// completeOptions, if set, sets the options that have no flag.
+	completeOptions func(*client.Config, *client.Options)
 }
 
 // addClientFlags defines --config, --devnet and --timeout. A defaultTimeout of 0 selects the SDK's.
@@ -84,6 +84,10 @@ func (f *clientFlags) openReader(firm string) (*client.Client, string, error) {
 }
 
 func (f *clientFlags) newClient(clientConfig client.Config) (*client.Client, client.Config, error) {
-	c, err := client.New(clientConfig, client.Options{Timeout: f.timeout, MaxPending: f.maxPending})
+	options := client.Options{Timeout: f.timeout}
+	if f.completeOptions != nil {
+		f.completeOptions(&clientConfig, &options)
+	}
+	c, err := client.New(clientConfig, options)
 	return c, clientConfig, newUsageError(err)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -11,7 +12,11 @@ import (
 const deadlineHelp = "a `TIME` with a time zone, such as 2030-01-31T16:00:00Z, or a duration from now, such as 2h"
 
 // deadlineFlag is a pflag.Value for a time or a duration from now. It is 0 until it is set.
-type deadlineFlag struct{ types.Time }
+type deadlineFlag struct {
+	types.Time
+	// isDuration says that the user has stated no time, so that a rerun has another.
+	isDuration bool
+}
 
 func (f *deadlineFlag) Type() string { return "TIME" }
 
@@ -23,8 +28,26 @@ func (f *deadlineFlag) String() string {
 }
 
 func (f *deadlineFlag) Set(text string) (err error) {
+	_, durationErr := time.ParseDuration(text)
 	f.Time, err = parseDeadline(text)
+	f.isDuration = durationErr == nil
 	return err
+}
+
+// restoreFirstTime replaces a duration by the time that it gave in the first run with the reference of r.
+// The time is part of the content of a posted group and a mandate.
+func restoreFirstTime[A action.Action](f *deadlineFlag, r *actionRun, getTime func(A) types.Time) error {
+	if !f.isDuration || !r.command.Flags().Changed("reference") {
+		return nil
+	}
+	first, err := r.client.FindFirstAction(r.command.Context(), r.key.Firm, r.reference)
+	if err != nil {
+		return &exitError{exitFailure, newNotSubmittedError(err)}
+	}
+	if value, isSameKind := first.(A); isSameKind {
+		f.Time = getTime(value)
+	}
+	return nil
 }
 
 func parseDeadline(text string) (types.Time, error) {

@@ -50,6 +50,9 @@ func newGroupPostCommand() *cobra.Command {
 	command := newActionCommand("post DEBIT:CREDIT:AMOUNT:ASSET... --deadline TIME --reference TEXT", "Post a group, and approve it for the firm",
 		cobra.RangeArgs(1, types.MaxGroupTransfers), func(r *actionRun, arguments []string) (action.Action, error) {
 			rows, err := r.parseGroupRows(arguments)
+			if err == nil {
+				err = restoreFirstTime(&deadline, r, func(first *action.PostGroup) types.Time { return first.Deadline })
+			}
 			return &action.PostGroup{Rows: rows, Deadline: deadline.Time}, err
 		})
 	command.Example = "  zuvaro group post 101:201:9950.00:USD 202:102:100:GILT30 --deadline 2030-01-31T16:00:00Z --reference trade-17 --config client.toml"

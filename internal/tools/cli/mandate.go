@@ -37,6 +37,9 @@ func newMandateCommand() *cobra.Command {
 			if err != nil {
 				return nil, fmt.Errorf("--daily-cap: %w", err)
 			}
+			if err := restoreFirstTime(&expiry, r, func(first *action.GrantMandate) types.Time { return first.Expiry }); err != nil {
+				return nil, err
+			}
 			r.description = fmt.Sprintf("let %s debit account %d by %s %s a day until %s", firm.Name, id, asset.FormatAmount(amount), asset.GetCode(), &expiry)
 			return &action.GrantMandate{House: firm.ID, Account: id, DailyCap: amount, Expiry: expiry.Time}, nil
 		})

@@ -106,7 +106,9 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string, reviewedIDs []action.
 	if err != nil {
 		return newNotSubmittedError(err)
 	}
-	if a.other, err = payment.NewFirms(ctx, c, false).FindFirm(a.counterparty); err != nil {
+	if a.other, err = payment.NewFirms(ctx, c, false).FindFirm(a.counterparty); errors.Is(err, payment.ErrNoFirmList) {
+		return newNotSubmittedError(err)
+	} else if err != nil {
 		return newUsageError(fmt.Errorf("--counterparty %.80q: %w", a.counterparty, err))
 	}
 	trades, err := a.selectTrades(ctx, openTrades, tradeIDs)

@@ -70,7 +70,10 @@ func newFileSubmission(use, summary, help string) *transferSubmission {
 		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
 	}
 	s.clientFlags = addClientFlags(s.command, 0)
-	s.clientFlags.maxPending = payment.MaxPendingRows
+	s.clientFlags.completeOptions = func(config *client.Config, options *client.Options) {
+		options.MaxPending = payment.MaxPendingRows
+		options.EarlierReceipts = payment.FindHighestReceipts(config.Genesis, s.receiptsDirectory, s.receiptSetPath)
+	}
 	addFileFlag(s.command, &s.resultsPath, "out", "csv", "write each row's result to this `CSV`")
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
 	addFileFlag(s.command, &s.receiptSetPath, "receipt-set", receiptSetExtension, "write all receipts as one compact set to this `FILE`")
@@ -142,11 +145,7 @@ func (s *transferSubmission) readFile(path string, options tablefile.Options, fi
 			return nil, err
 		}
 	}
-	file, err := payment.ReadMessageFile(path, agents, firms, options, keys)
-	if options.IsAssetListPartial && errors.Is(err, iso20022.ErrNotInDirectory) {
-		err = fmt.Errorf("%w in its genesis, and no node answered", err)
-	}
-	return file, err
+	return payment.ReadMessageFile(path, agents, firms, options, keys)
 }
 
 // validateFile reports a fault in the file before it reports that no node answers.
@@ -169,25 +168,54 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	firms := payment.NewFirms(s.command.Context(), c, networkErr != nil)
 	options.FindFirm, options.Deadline, options.CanWait = firms.FindFirm, s.deadline.Time, s.isQueued
 	file, err := s.readFile(path, options, firms, clientConfig.Keys)
-	if err != nil {
-		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", s.layoutFlags.addLayoutAdvice(err)))
+	if errors.Is(err, payment.ErrNoFirmList) || (networkErr != nil && errors.Is(err, iso20022.ErrNotInDirectory)) {
+		return nil, newLedgerError(errors.Join(networkErr, err))
+	} else if err != nil {
+		return nil, s.newFileRefusal(err)
+	}
+	nameErr := file.FindNameError()
+	if networkErr == nil && errors.Is(nameErr, payment.ErrNoFirmList) {
+		networkErr = nameErr
 	}
 	if networkErr == nil && !s.isTradeFile {
-		networkErr = file.FindOwners(s.command.Context(), c)
+		var refusal error
+		if networkErr = file.FindOwners(s.command.Context(), c); networkErr == nil {
+			refusal, networkErr = file.CompareWithHistory(s.command.Context(), c)
+		}
+		if refusal != nil {
+			return nil, s.newFileRefusal(refusal)
+		}
 	}
-	if refusal, isRefusal := errors.AsType[*client.NodeError](networkErr); isRefusal &&
-		(refusal.Code == zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED || refusal.Code == zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL) {
-		return nil, fmt.Errorf("the ledger refuses the key of the client config, and nothing was sent: %w", networkErr)
-	}
-	if networkErr != nil && !s.isDryRun {
-		return nil, fmt.Errorf("the ledger does not answer, and nothing was sent: %w", networkErr)
+	if networkErr != nil && (!s.isDryRun || isKeyRefusal(networkErr) || nameErr != nil) {
+		return nil, newLedgerError(networkErr)
 	}
 	if err := file.CheckSigners(s.command.Context(), c); err != nil {
-		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
+		return nil, s.newFileRefusal(err)
 	}
+	s.printWarnings(c, file, firms, networkErr)
+	return file, nil
+}
+
+func (s *transferSubmission) newFileRefusal(cause error) error {
+	return newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", s.layoutFlags.addLayoutAdvice(cause)))
+}
+
+func isKeyRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.NodeError](err)
+	return isRefusal && (refusal.Code == zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED || refusal.Code == zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL)
+}
+
+func newLedgerError(cause error) error {
+	if isKeyRefusal(cause) {
+		return fmt.Errorf("the ledger refuses the key of the client config, and nothing was sent: %w", cause)
+	}
+	return fmt.Errorf("the ledger does not answer, and nothing was sent: %w", cause)
+}
+
+func (s *transferSubmission) printWarnings(c *client.Client, file *payment.File, firms *payment.Firms, networkErr error) {
 	warnings := file.ListWarnings()
 	if networkErr != nil {
-		warnings = append(warnings, fmt.Sprintf("no node answered, so the debit accounts were not checked: %v", networkErr))
+		warnings = append(warnings, fmt.Sprintf("no node answered, so the debit accounts and earlier payments were not checked: %v", networkErr))
 	} else if s.isDryRun {
 		accountWarnings, err := file.CheckAccounts(s.command.Context(), c, firms)
 		if warnings = append(warnings, accountWarnings...); err != nil {
@@ -197,7 +225,6 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	for _, warning := range warnings {
 		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %s\n", warning)
 	}
-	return file, nil
 }
 
 func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) error {
@@ -214,7 +241,8 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSet: receiptSet, FollowsEnds: s.follows}, len(file.Rows)
+	settlement := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSet: receiptSet, WritesResults: resultsFile != nil, FollowsEnds: s.follows}
+	rowCount := len(file.Rows)
 	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
 	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
@@ -257,7 +285,7 @@ func (s *transferSubmission) createResultsFile(inputPath string) (*os.File, erro
 	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
 		return nil, err
 	}
-	return outputfile.Open(s.resultsPath, 0o600, outputfile.MatchPrefix(payment.ResultsHeader))
+	return outputfile.Open(s.resultsPath, 0o600, payment.IsResultsFile)
 }
 
 // openReceiptSet refuses a path that cannot be written, or whose replacement would destroy another kind of file.

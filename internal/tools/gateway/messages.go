@@ -9,7 +9,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func newTooLargeError(maxBytes int64) error {
@@ -53,15 +52,11 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 	case iso20022.CancellationPurpose:
 		answer.body = message.EncodeResolution(g.cancelPayments(ctx, g.findRequestedPayments(ctx, message)), time.Now())
 	case iso20022.PaymentPurpose:
-		transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
-			return message.ListTransfers(directory, g.getDefaultDeadline())
-		})
+		results, err := g.settleMessage(ctx, message)
 		if err != nil {
 			return response{}, err
 		}
-		results := g.settleTransfers(ctx, transfers)
 		for index := range results {
-			results[index] = iso20022.RecognizeRepeat(&transfers[index], results[index])
 			g.metrics.recordResult(&results[index])
 		}
 		answer.body = message.EncodeStatusReport(results, time.Now())

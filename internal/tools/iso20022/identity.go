@@ -28,8 +28,8 @@ func (t *Transaction) checkSecondaryNames(agents Agents, transfer *types.Transfe
 	return nil
 }
 
-// checkReturnIdentity refuses a return without RtrId that has the result of another message: it may be a further return or a rebuilt one.
-func checkReturnIdentity(transfer *types.Transfer, result client.Result) client.Result {
+// CheckReturnIdentity refuses a return without RtrId that has the result of another message: it may be a further return or a rebuilt one.
+func CheckReturnIdentity(transfer *types.Transfer, result client.Result) client.Result {
 	first := result.GetOutcome()
 	if first == nil || !lacksReturnID(transfer.Reference) || first.Transfer.Options.GetFields().MessageHash == transfer.Options.GetFields().MessageHash {
 		return result

@@ -1,12 +1,14 @@
 package iso20022
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/firstuse"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -49,44 +51,62 @@ func (d *Directory) findAccount(agent, currency string) (account types.AccountID
 	return account, firm, err
 }
 
-// ListTransfers returns the transfer of each transaction, from the instructing to the instructed agent. One with a deadline
-// waits for its funds. defaultDeadline, unless it is zero, is that of the others.
+// ListTransfers is ListPayments for a message whose references are unused. It fails unless every agent has its account.
 func (m *Message) ListTransfers(directory *Directory, defaultDeadline time.Time) ([]types.Transfer, error) {
+	payments, err := m.ListPayments(directory, defaultDeadline)
+	transfers := make([]types.Transfer, len(payments))
+	for index, payment := range payments {
+		if transfers[index] = payment.Transfer; payment.NameErr != nil {
+			return nil, fmt.Errorf("line %d: %w", m.Transactions[index].Line, payment.NameErr)
+		}
+	}
+	return transfers, err
+}
+
+// ListPayments returns the payment of each transaction, from the instructing to the instructed agent. One with a deadline
+// waits for its funds. defaultDeadline, unless it is zero, is that of the others.
+func (m *Message) ListPayments(directory *Directory, defaultDeadline time.Time) ([]firstuse.Payment, error) {
 	if m.Purpose != PaymentPurpose {
 		return nil, fmt.Errorf("the message is a request, %s, and holds no payment; send it to a gateway", m.Definition)
 	}
-	transfers := make([]types.Transfer, len(m.Transactions))
+	payments := make([]firstuse.Payment, len(m.Transactions))
 	for index, transaction := range m.Transactions {
 		if transaction.deadline.IsZero() {
 			transaction.deadline = defaultDeadline
 		}
 		var err error
-		if transfers[index], err = transaction.buildTransfer(directory, m.hash); err != nil {
-			return nil, fmt.Errorf("line %d: %w", transaction.Line, err)
+		if payments[index], err = transaction.buildPayment(directory, m.hash); err != nil {
+			return nil, fmt.Errorf("line %d: %w", transaction.Line, cmp.Or(payments[index].NameErr, err))
 		}
 	}
-	return transfers, nil
+	return payments, nil
 }
 
-func (t *Transaction) buildTransfer(directory *Directory, messageHash types.Hash) (transfer types.Transfer, err error) {
+// setAccounts sets those accounts of transfer that directory has today, and returns the payee if it has that.
+func (t *Transaction) setAccounts(directory *Directory, transfer *types.Transfer) (payee *types.FirmID, _ error) {
+	var debitErr, creditErr error
+	transfer.Debit, _, debitErr = directory.findAccount(t.debitAgent, t.currency)
+	transfer.Credit, payee, creditErr = directory.findAccount(t.creditAgent, t.currency)
+	switch {
+	case debitErr != nil:
+		return payee, fmt.Errorf("InstgAgt: %w", debitErr)
+	case creditErr != nil:
+		return payee, fmt.Errorf("InstdAgt: %w", creditErr)
+	case transfer.Debit == transfer.Credit:
+		return payee, fmt.Errorf("InstgAgt and InstdAgt both have the account %d, so the transfer would move nothing", transfer.Debit)
+	}
+	return payee, t.checkSecondaryNames(directory.Agents, transfer)
+}
+
+func (t *Transaction) buildPayment(directory *Directory, messageHash types.Hash) (payment firstuse.Payment, err error) {
+	payment = firstuse.Payment{Transfer: types.Transfer{Reference: t.Reference}, IsCreditDerived: true, IsMessage: true}
 	fields := types.OptionalFields{MessageHash: messageHash}
-	if transfer.Debit, _, err = directory.findAccount(t.debitAgent, t.currency); err != nil {
-		return transfer, fmt.Errorf("InstgAgt: %w", err)
+	fields.CreditFirm, payment.NameErr = t.setAccounts(directory, &payment.Transfer)
+	if payment.Asset, err = directory.FindAsset(t.currency); err != nil {
+		return payment, fmt.Errorf("the attribute Ccy is %s: %w", t.currency, err)
 	}
-	if transfer.Credit, fields.CreditFirm, err = directory.findAccount(t.creditAgent, t.currency); err != nil {
-		return transfer, fmt.Errorf("InstdAgt: %w", err)
-	}
-	if transfer.Debit == transfer.Credit {
-		return transfer, fmt.Errorf("InstgAgt and InstdAgt both have the account %d, so the transfer would move nothing", transfer.Debit)
-	}
-	if err := t.checkSecondaryNames(directory.Agents, &transfer); err != nil {
-		return transfer, err
-	}
-	if transfer.Asset, err = directory.FindAsset(t.currency); err != nil {
-		return transfer, fmt.Errorf("the attribute Ccy is %s: %w", t.currency, err)
-	}
-	if transfer.Amount, err = transfer.Asset.ParseAmount(t.amount); err != nil {
-		return transfer, err
+	if payment.Amount, err = payment.Asset.ParseAmount(t.amount); err != nil {
+		return payment, err
 	}
 	if !t.deadline.IsZero() {
 		fields.Deadline, fields.CanWait = types.Time(t.deadline.UnixMilli()), true
@@ -94,27 +114,8 @@ func (t *Transaction) buildTransfer(directory *Directory, messageHash types.Hash
 	if t.endToEndID != notProvided {
 		fields.EndToEndID = t.endToEndID
 	}
-	if transfer.Options, err = types.NewRowOptions(fields); err != nil {
-		return transfer, err
+	if payment.Options, err = types.NewRowOptions(fields); err != nil {
+		return payment, err
 	}
-	transfer.Reference = t.Reference
-	return transfer, transfer.Validate()
-}
-
-// RecognizeRepeat returns the result of a transfer of ListTransfers. A message names firms and not accounts, and a default account
-// can change between two sendings. So an earlier payment of that amount to that firm under that reference is no conflict.
-func RecognizeRepeat(transfer *types.Transfer, result client.Result) client.Result {
-	conflict, isConflict := errors.AsType[*client.ConflictError](result.Err)
-	if !isConflict || !conflict.First.HasReceipt() {
-		return checkReturnIdentity(transfer, result)
-	}
-	first := conflict.First.GetOutcome()
-	payee, firstPayee := transfer.Options.GetFields().CreditFirm, first.Transfer.Options.GetFields().CreditFirm
-	if first.Kind != types.TransferOutcome || first.GroupSize > 0 || payee == nil || firstPayee == nil || *payee != *firstPayee ||
-		first.Transfer.Reference != transfer.Reference || first.Transfer.Amount != transfer.Amount || first.Transfer.Asset != transfer.Asset {
-		return result
-	}
-	result = conflict.First
-	result.IsRepeat = true
-	return checkReturnIdentity(transfer, result)
+	return payment, payment.Validate()
 }

@@ -34,6 +34,8 @@ type File struct {
 	// firms are the firms that can sign. A single one also signs for a debit account that it does not know, except
 	// in a message, where that would use up a UETR which the firm may need for its own leg of the payment.
 	firms []string
+	// lookupErrors has, by reference, why CompareWithHistory could not clear a row for sending.
+	lookupErrors map[string]error
 }
 
 func newFile(path string, options tablefile.Options, keys []client.FirmKey) (*File, error) {
@@ -55,6 +57,7 @@ func ReadFile(path string, options tablefile.Options, keys []client.FirmKey) (*F
 	if err != nil {
 		return nil, err
 	}
+	options.DefersNameErrors = true
 	return tablefile.ReadFile(path, options, func(input io.Reader, options tablefile.Options) (_ *File, err error) {
 		file.Rows, file.Layout, err = tablefile.ReadPayments(input, options)
 		return file, err

@@ -1,7 +1,6 @@
 package payment
 
 import (
-	"fmt"
 	"io"
 	"time"
 
@@ -10,17 +9,12 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 )
 
-// recognizeRepeat reports a row that names only its payee as a repeat, also if the payee's default account has changed since.
-func (f *File) recognizeRepeat(index int, result client.Result) client.Result {
-	row := &f.Rows[index]
-	if f.messageDefinition == "" && !row.HasDefaultCredit {
+// checkIdentity returns the result of the row at index, or a refusal if its message may not be the one that has result.
+func (f *File) checkIdentity(index int, result client.Result) client.Result {
+	if f.messageDefinition == "" {
 		return result
 	}
-	repeat := iso20022.RecognizeRepeat(&row.Transfer, result)
-	if row.HasDefaultCredit && repeat.HasReceipt() && repeat.GetOutcome().Transfer.Debit != row.Debit {
-		return result
-	}
-	return repeat
+	return iso20022.CheckReturnIdentity(&f.Rows[index].Transfer, result)
 }
 
 // ReadMessageFile is ReadFile for one ISO 20022 message. Of options it uses the assets.
@@ -40,11 +34,11 @@ func ReadMessageFile(path string, agents iso20022.Agents, firms *Firms, options 
 		}
 		directory := &iso20022.Directory{Agents: agents, Assets: options.Assets}
 		if directory.Firms, err = firms.listFirms(); err != nil {
-			return nil, fmt.Errorf("list the firms: %w", err)
+			return nil, err
 		}
-		transfers, err := message.ListTransfers(directory, time.Time{})
-		for index, transfer := range transfers {
-			file.Rows = append(file.Rows, tablefile.TransferRow{Transfer: transfer, Line: message.Transactions[index].Line})
+		payments, err := message.ListPayments(directory, time.Time{})
+		for index, payment := range payments {
+			file.Rows = append(file.Rows, tablefile.TransferRow{Transfer: payment.Transfer, Line: message.Transactions[index].Line, HasDefaultCredit: true, NameErr: payment.NameErr})
 		}
 		file.messageDefinition = message.Definition
 		return file, err

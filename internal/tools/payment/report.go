@@ -1,6 +1,8 @@
 package payment
 
 import (
+	"bytes"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"maps"
@@ -20,6 +22,26 @@ const maxListedRows = 20
 
 // ResultsHeader is the first line that WriteResults writes.
 const ResultsHeader = "row,status,height,index,latency_ms,line,reference,repeat,receipt,detail"
+
+// IsResultsFile reports whether content is what WriteResults writes, without a cell that a user has added. Its last row may be incomplete.
+func IsResultsFile(content []byte) bool {
+	reader := csv.NewReader(bytes.NewReader(content))
+	reader.ReuseRecord = true
+	if header, _ := reader.Read(); strings.Join(header, ",") != ResultsHeader {
+		return false
+	}
+	for {
+		cells, err := reader.Read()
+		if len(cells) > 0 && !isDigits(cells[0]) {
+			return false
+		}
+		if err != nil {
+			return len(cells) <= reader.FieldsPerRecord && reader.InputOffset() == int64(len(content))
+		}
+	}
+}
+
+func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
 // WritePreview shows how the file was read: its layout, its first rows and its totals by asset.
 func (f *File) WritePreview(output io.Writer) error {

@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type Settlement struct {
 	ReceiptsDirectory string
 	// ReceiptSet, if set, gets all receipts as one set, together with those that it holds already.
 	ReceiptSet *ReceiptSetFile
+	// WritesResults says that WriteResults will follow, which needs the position of each leg of a trade.
+	WritesResults bool
 	// FollowsEnds makes Run wait until no row is open.
 	FollowsEnds bool
 	// ResultCount counts the rows that have their result.
@@ -46,6 +49,8 @@ type rowResult struct {
 	position            types.Position
 	latencyMilliseconds uint32
 	isRepeat            bool
+	// legIndex and legCount locate the legs of an ended trade, which start legIndex before position.
+	legIndex, legCount uint8
 }
 
 type resultText struct{ status, detail string }
@@ -69,7 +74,7 @@ func getPosition(result *client.Result) types.Position {
 }
 
 // Run submits every row, none before its offset, and waits for all results. If ctx ends first it closes c, and the rows that were
-// under way are unknown. An error means that receipt files or the ends of open rows are missing; every row has its result even then.
+// under way are unknown. An error means that receipt files, the legs of trades or the ends of open rows are missing; every row has its result even then.
 func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
@@ -94,6 +99,9 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 		s.ResultCount.Add(-int64(unknownCount))
 	}
 	endErr := s.finishOpenRows(ctx, c)
+	if s.File.isTradeFile && (s.receipts != nil || s.WritesResults) {
+		endErr = errors.Join(endErr, s.fetchTradeLegs(ctx, c))
+	}
 	return errors.Join(endErr, s.receipts.waitForFiles())
 }
 
@@ -118,12 +126,12 @@ func (s *Settlement) submitUnansweredRows(ctx context.Context, c *client.Client)
 		first, startTime := index+1-len(group), time.Now()
 		recordResults := func(results []client.Result) {
 			for offset := range results {
-				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, s.File.recognizeRepeat(first+offset, results[offset]))
+				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, s.File.checkIdentity(first+offset, results[offset]))
 			}
 			pending.Done()
 		}
 		pending.Add(1)
-		err := context.Cause(ctx) // The end of ctx cuts the wait for an offset short.
+		err := cmp.Or(context.Cause(ctx), s.File.findLookupError(rows[first:index+1])) // The end of ctx cuts the wait for an offset short.
 		if err == nil {
 			err = c.Submit(ctx, group, recordResults)
 		}
@@ -144,6 +152,9 @@ type rowRange struct {
 
 func (s *Settlement) setResults(rows rowRange, result *client.Result, arrivalTime time.Time) {
 	value := newRowResult(result, arrivalTime.Sub(rows.startTime))
+	if outcome := result.GetOutcome(); s.File.isTradeFile && outcome != nil && !result.IsOpen() {
+		value.legIndex, value.legCount = uint8(outcome.GroupIndex), uint8(outcome.GroupSize)
+	}
 	for index := range rows.count {
 		s.results[rows.first+index] = value
 	}

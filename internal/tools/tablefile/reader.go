@@ -63,6 +63,8 @@ type Options struct {
 	Expected ControlTotals
 	// FindFirm resolves a firm's name or BIC. Without it, a cell that names a firm is refused.
 	FindFirm func(text string) (*client.Firm, error)
+	// DefersNameErrors sets TransferRow.NameErr of a payment, instead of refusing the file.
+	DefersNameErrors bool
 	// Deadline and CanWait apply to the rows whose deadline or wait is empty.
 	Deadline types.Time
 	CanWait  bool

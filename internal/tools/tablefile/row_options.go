@@ -92,7 +92,7 @@ func (t *tableReader) parseFirmCell(column int, findFirm func(string) (*client.F
 		return nil
 	}
 	firm, err := findFirm(cell)
-	t.recordOptionError(column, err)
+	t.recordCellError(column, err) // Advice to ignore the column would turn off the check of every payee.
 	return firm
 }
 
@@ -122,12 +122,18 @@ func (r *transferReader) parseOptions(row *TransferRow) (err error) {
 	if r.isTradeFile {
 		firmColumn, fields.TradeID = counterpartyColumn, table.parseReference(tradeIDColumn)
 	}
+	if table.rowError != nil {
+		return table.rowError
+	}
 	firm := table.parseFirmCell(firmColumn, r.options.FindFirm)
 	if firm != nil {
 		fields.CreditFirm = &firm.ID
 	}
 	if row.HasDefaultCredit {
 		row.Credit = table.findDefaultAccount(firm, row.Asset)
+	}
+	if r.options.DefersNameErrors && table.getCell(creditFirmColumn) != "" {
+		row.NameErr, table.rowError = table.rowError, nil
 	}
 	switch {
 	case table.rowError != nil:

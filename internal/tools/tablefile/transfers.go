@@ -71,6 +71,8 @@ type TransferRow struct {
 	ContinuesGroup bool
 	// HasDefaultCredit marks a row whose credit account is the present default account of its payee.
 	HasDefaultCredit bool
+	// NameErr says that credit_firm is not known, or has no default account. The row is valid only if it was executed earlier.
+	NameErr error
 	// Offset is the row's scheduled time, from the start of the run.
 	Offset time.Duration
 }

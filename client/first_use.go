@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// FindFirstUses submits nothing. For each of transfers it returns the verified first result of the firm's use of that reference, or else
+// of a lookalike for the same accounts and amount. That is the zero Result if there is none, and StatusUnknown if no node proved it.
+// In a transfer without an asset, the CreditFirm of its options stands for any credit account of a row that named that firm.
+func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]Result, error) {
+	f, err := c.getKeyedFirm(firmName)
+	if err != nil || len(transfers) == 0 {
+		return nil, err
+	}
+	rows := make([]*row, len(transfers))
+	for index, transfer := range transfers {
+		if err := types.ValidateReference(transfer.Reference); err != nil {
+			return nil, err
+		}
+		rows[index] = &row{firm: f, transfer: transfer}
+	}
+	callCtx, cancel := c.newCallContext(ctx)
+	defer cancel()
+	if err := c.locateFirstUses(callCtx, f, rows); err != nil {
+		return nil, err
+	}
+	return c.fetchRowResults(ctx, f, rows)
+}
+
+// GetTransfersAt is GetTransferAt for many positions to which the firm is party. A result that no node proved has StatusUnknown.
+func (c *Client) GetTransfersAt(ctx context.Context, firmName string, positions []types.Position) ([]Result, error) {
+	f, err := c.getKeyedFirm(firmName)
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]*row, len(positions))
+	for index, position := range positions {
+		rows[index] = &row{firm: f, firstUse: position, isPositionOnly: true}
+	}
+	return c.fetchRowResults(ctx, f, rows)
+}
+
+func (c *Client) getKeyedFirm(name string) (*firm, error) {
+	if f := c.firms[name]; f != nil {
+		return f, nil
+	}
+	return nil, fmt.Errorf("the client has no key for firm %q", name)
+}
+
+// fetchRowResults returns the result at the firstUse of each of rows, or the zero Result if it has none.
+func (c *Client) fetchRowResults(ctx context.Context, f *firm, rows []*row) ([]Result, error) {
+	usedRows := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !isUsedPosition(r.firstUse) })
+	received := make(chan map[*row]Result, 1)
+	go func() { received <- c.fetchFirstResults(time.Now(), map[*firm][]*row{f: usedRows}) }()
+	select {
+	case firstResults := <-received:
+		results := make([]Result, len(rows))
+		for index, r := range rows {
+			results[index] = firstResults[r]
+		}
+		return results, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// getLookupQuery returns the query for a transfer of a submission or of FindFirstUses.
+func getLookupQuery(transfer *types.Transfer) types.ReferenceQuery {
+	if transfer.Asset == (types.Asset{}) && transfer.GetPayeeTerms() != 0 {
+		return types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()}
+	}
+	return transfer.GetReferenceQuery()
+}
+
+// FindFirstAction returns the action with which the firm has used exactly reference, or nil.
+func (c *Client) FindFirstAction(ctx context.Context, firmName, reference string) (action.Action, error) {
+	uses, err := c.FindFirstUses(ctx, firmName, []types.Transfer{{Reference: reference}})
+	if err != nil {
+		return nil, err
+	}
+	first := uses[0].GetOutcome()
+	if first == nil || first.Action == nil || first.GetReference() != reference {
+		return nil, uses[0].Err
+	}
+	message := &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{convertPosition(uses[0].getPosition())}, IsCompact: true, IncludePayloads: true}
+	payload, err := RunAuthorizedRead(ctx, c, historyReadTime, message,
+		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.GetReceiptsRequest]) ([]byte, error) {
+			response, err := unwrapResponse(services.Ledger.GetReceipts(ctx, call))
+			if err != nil {
+				return nil, err
+			}
+			return findPayload(&uses[0], response)
+		})
+	if err != nil {
+		return nil, err
+	}
+	value, _ := action.Decode(payload) // A payload that does not decode is no action.
+	return value, nil
+}

@@ -1,0 +1,138 @@
+package processtest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func (c *consortium) submitRows(expectedExitCode int, flags string, rows ...string) string {
+	c.t.Helper()
+	text := "debit_account,credit_account,amount,asset,reference,credit_firm,group\n" + strings.Join(rows, "\n") + "\n\n"
+	return c.runOnline(expectedExitCode, "transfer submit %s "+flags, writeTemporaryFile(c.t, "payments.csv", text))
+}
+
+func TestChangedReferenceOfAPaymentIsRefused(t *testing.T) {
+	c := startConsortium(t)
+	formatRow := func(amount int, reference string) string { return fmt.Sprintf("101,201,%d,USD,%q", amount, reference) }
+	changedForms := map[string]string{"INV-1": "PAID inv-1", "INV-2": "#INV-2", "INV-3": "INV-3;ok", "3-15": "2027-03-15", "1-2": "2.led", "12345": "12,345", "12:30": "12:30:00"}
+	var originalRows, changedRows, furtherRows []string
+	for original, changed := range changedForms {
+		originalRows, changedRows, furtherRows = append(originalRows, formatRow(1, original)), append(changedRows, formatRow(1, changed)), append(furtherRows, formatRow(2, changed))
+	}
+	c.submitRows(0, "", originalRows...)
+	for _, flags := range []string{"", "--dry-run"} {
+		output := c.submitRows(2, flags, changedRows...)
+		for original, changed := range changedForms {
+			expectText(t, output, fmt.Sprintf("reference %q may be what a marker or a spreadsheet has made of %q", changed, original))
+		}
+	}
+	expectBalance(t, c.Directory, "201", "1000007.00")
+
+	// Another amount, the next of a series, and a second row of one file are further payments.
+	c.submitRows(0, "", append(furtherRows, formatRow(1, "INV-10"), formatRow(1, "INV-1/2"))...)
+	c.submitRows(0, "", formatRow(1, "INV-1"), formatRow(1, "INV-1 fee"))
+	c.submitRows(0, "", formatRow(1, "INV-1 fee"))
+	expectBalance(t, c.Directory, "201", "1000024.00")
+
+	// An original that waits may still pay, and one that has ended without settlement may be tried again.
+	c.submitRows(3, "--queue --deadline 1h", formatRow(5000000, "BIG-1"))
+	expectText(t, c.submitRows(2, "", formatRow(5000000, "BIG-1 again")), "status waiting")
+	c.runOnline(0, "instruction cancel BIG-1 --firm firm00")
+	expectText(t, c.submitRows(1, "", formatRow(5000000, "BIG-1 again")), "insufficient_funds")
+}
+
+func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
+	t.Parallel()
+	options := devnettest.NewInitOptions(t, 4)
+	options.BICs, options.DefaultAccounts = map[string]string{"firm00": "AAAAUS33XXX", "firm01": "BBBBUS33XXX"}, []types.AccountID{101, 201}
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.runOnline(0, "account open 310=USD --firm firm02")
+	c.runOnline(0, "account set-default 310 --firm firm02")
+	rows := []string{"101,default,1,USD,000123,firm01", "101,default,2,USD,G-1,firm01,g", "101,401,3,USD,G-2,,g", "101,default,4,USD,P-1,firm02"}
+	c.submitRows(0, "", rows...)
+	c.submitRows(0, "", "310,301,4,USD,SWEEP-1")
+	c.runOnline(0, "account set-default 202 --firm firm01")
+	c.runOnline(0, "account close 310 --firm firm02")
+
+	expectText(t, c.submitRows(0, "", rows...), "4 of 4 rows were executed by an earlier submission")
+	expectText(t, c.submitRows(1, "", "101,default,1,USD,123,firm01"), `is a lookalike of "000123"`)
+	expectText(t, c.submitRows(2, "", "101,default,1,USD,PAID 123,firm01"), `has made of "000123"`)
+	expectText(t, c.submitRows(1, "", "101,default,4,USD,P-1,firm01"), "with a different credit_account")
+	expectText(t, c.submitRows(2, "", "101,default,4,USD,P-2,firm02"), "no default account of firm02")
+	expectBalance(t, c.Directory, "202", "1000000.00")
+	c.submitRows(0, "", "101,default,9,USD,123,firm01")
+	expectBalance(t, c.Directory, "202", "1000009.00")
+}
+
+func TestMessageIsARepeatAfterItsAgentsHaveOtherAccounts(t *testing.T) {
+	c := startConsortium(t)
+	sample, err := os.ReadFile(gatewaySamplePath)
+	requireNoError(t, err)
+	payer, payee := findText(t, `(?s)<InstgAgt>.*?<BICFI>(\w+)`, string(sample)), findText(t, `(?s)<InstdAgt>.*?<BICFI>(\w+)`, string(sample))
+	rebuilt := strings.Replace(string(sample), "</MsgId>", "-2</MsgId>", 1)
+	for _, test := range []struct {
+		agents, message, expectedStatus string
+		expectedExitCode                int
+	}{
+		{"[PAYER]\nUSD = 101\n[PAYEE]\nUSD = 201", string(sample), "ACCC", 0},
+		{"[PAYER]\nUSD = 102\n[PAYEE]\nUSD = 202", rebuilt, "ACCC", 0},
+		{"[PAYER]\nUSD = 101", string(sample), "ACCC", 0},
+		{"[PAYER]\nUSD = 101\n[PAYEE]\nUSD = 301", rebuilt, "RJCT", 1},
+	} {
+		agentsPath := writeTemporaryFile(t, "agents.toml", strings.NewReplacer("PAYER", payer, "PAYEE", payee).Replace(test.agents))
+		gateway := startConfiguredGateway(t, "--devnet", c.Directory, "--firm", "firm00", "--agents", agentsPath)
+		answer, _ := gateway.sendRequest("/v1/messages", test.message)
+		expectText(t, answer, "<TxSts>"+test.expectedStatus)
+		gateway.killProcess()
+		c.runOnline(test.expectedExitCode, "transfer submit %s --agents %s", writeTemporaryFile(t, "message.xml", test.message), agentsPath)
+	}
+	expectBalance(t, c.Directory, "202", "1000000.00")
+}
+
+func TestRerunWithADurationReturnsTheFirstResult(t *testing.T) {
+	c := startConsortium(t)
+	const grant = "mandate grant 101 --house firm03 --daily-cap %s --expiry %s --reference m-1 --firm firm00"
+	const post = "group post 101:201:9:USD --deadline 8h --reference g-1 --firm firm00"
+	c.runOnline(0, grant, "100", "24h")
+	groupID := findText(t, `Group: +(\w+)`, c.runOnline(0, post))
+	expectText(t, c.runOnline(0, post), "by an earlier run", groupID)
+	expectText(t, c.runOnline(0, grant, "100", "24h"), "by an earlier run")
+	expectText(t, c.runOnline(1, grant, "200", "24h"), "refused")
+	expectText(t, c.runOnline(1, grant, "100", "2099-01-01T00:00Z"), "refused")
+	expectBalance(t, c.Directory, "201", "1000009.00")
+}
+
+func TestBothSidesOfATradeGetTheReceiptOfEachLeg(t *testing.T) {
+	c := startConsortium(t)
+	const header, delivery, price = "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n", "203,303,90,EUR\n", "301,201,100,USD\n"
+	paths := map[string]string{
+		"firm01": writeTemporaryFile(t, "sell.csv", header+"S,FX-1,firm02,"+delivery+"S,FX-1,firm02,"+price+"S2,FX-2,firm02,301,201,5,USD\n\n"),
+		"firm02": writeTemporaryFile(t, "buy.csv", header+"B,FX-1,firm01,"+price+"B,FX-1,firm01,"+delivery+"B2,FX-2,firm01,301,201,5,USD\n\n"),
+	}
+	c.runOnline(3, "trade post %s --firm firm01 --deadline 1h", paths["firm01"])
+	for _, side := range [][4]string{{"firm02", "100.00 USD", "90.00 EUR", "5.00 USD"}, {"firm01", "90.00 EUR", "100.00 USD", "5.00 USD"}} {
+		directory, resultsPath := t.TempDir(), filepath.Join(t.TempDir(), "results.csv")
+		c.runOnline(0, "trade post %s --firm %s --deadline 1h --follow --receipts %s --out %s", paths[side[0]], side[0], directory, resultsPath)
+		expectText(t, runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), directory), "Settled: 90.00 EUR", "Settled: 105.00 USD")
+		for index, row := range readRows(t, resultsPath) {
+			expectText(t, runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), row["receipt"]), side[index+1])
+		}
+	}
+}
+
+func TestOutageIsNoFaultOfAFile(t *testing.T) {
+	c := startConsortium(t)
+	runCommand(t, 0, "devnet down --dir %s", c.Directory)
+	for _, row := range []string{"101,201,1,USD,a,BBBBDEFF", "101,default,1,USD,a,firm01"} {
+		if output := c.submitRows(1, "--timeout 100ms", row); !strings.Contains(output, "does not answer") || strings.Contains(output, "--ignore-column") {
+			t.Errorf("the row %s gives %q, expected the outage as the only cause", row, output)
+		}
+	}
+	expectText(t, c.submitRows(2, "--timeout 100ms", "101,201,-1,USD,a,BBBBDEFF"), "is negative")
+}

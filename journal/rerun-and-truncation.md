@@ -1,0 +1,56 @@
+# Changed references, reruns and truncated files
+
+New inputs had beaten the file reader three times, each time after a fix that listed more bad forms. This design has one rule for each kind of fault.
+
+## Changed references
+
+| Option | Result |
+|---|---|
+| List more damaged forms | Failed three times. `PAID INV-1` and `2027-03-15` are also ordinary references |
+| Refuse a new reference that pays the accounts and amount of a recent row | Refuses every recurring payment, and the index has no key for it |
+| Widen the folding | It is a consensus rule, and cannot express "contains" |
+| Derive the possible originals, and look them up with the row's terms | Chosen. A wrong guess costs a lookup, and refuses only if that very text has paid the same |
+
+Where information is lost (rounding, `?`), no original can be derived, so the form is refused unless it is declared.
+
+The hard part is to tell a note from the next of a series. Words around a reference are a note unless they have a digit, are a month, a Roman numeral or one letter.
+A short list of status words overrides that, so `INV-1 paid 10/01` is found. An unknown word after a day stands for each of the twelve months, which ends the list of locales.
+The first version took `INV-1 fee` for `1 fee`, that for a date, and refused it because `1-2` had paid. A word that is attached to a number now belongs to it.
+
+- An original that failed, expired or was cancelled refuses nothing, because a new reference is the documented retry.
+- An original that is in the same file refuses nothing. Otherwise a crash between the two rows would block the rerun.
+- There is no flag to override the refusal. The reference is unused, so the desk can choose another.
+- Not found: a note that was removed, a note with a digit and no known status word, and an edit inside the reference. Trade files are not checked, because a trade id settles once, and a changed one needs the counterparty too.
+
+## Reruns after names have changed
+
+A rerun resolved defaults, BICs and agents first, and repaired some conflicts afterwards. Now a row takes the accounts of its first use if everything that the user stated agrees,
+and the SDK's ordinary comparison does the rest, also for groups.
+
+A lookalike under a changed default needs a lookup without the credit account. Listing the payee's accounts is not permitted, and would be unbounded. A query without any terms
+needs several answers. So `CheckReferences` takes *payee terms*: a hash of the debit account, the payee's firm and the amount, in a range that no other terms have.
+The tables already find every lookalike by its fingerprint, and read the outcome to confirm it, so no stored format changes. The reference window has no such key, so the node waits for its index.
+A node of 0.5.0 answers such a query for the identical reference only, as does the reference file of a predecessor chain.
+
+The gateway looks up only after a refusal or a conflict, so that an ordinary message pays for no further round trip.
+
+## The end of a file
+
+The rule is that no accepted prefix of an accepted file changes a row or splits a group, trade or cycle. An empty line can mark an end only if no valid file has one inside a unit.
+Python on Windows writes one after every row, so the marker is more empty rows than the fewest before any row.
+
+`no_final_line_end` could not be kept for a last column that decides the payment. A lookup of the prefixes of the last reference finds a cut copy that paid first,
+but refuses `RENT-10` after `RENT-1`, and nothing finds the whole reference from a cut one. Comparing its length with the other rows' fails at `INV-1000`. Neither was built.
+
+Of 258 generated variants of four sample files, the 126 of payment files are accepted or refused as before. Six of a trade and a cycle file are newly refused: those with an empty row inside, or without the final empty line.
+
+## Cost
+
+200,000 rows, four validators of 0.5.0 on a shared machine with a load of about 60, old and new client alternately. Seconds of wall time:
+
+| References | 0.5.0 | Now |
+|---|---|---|
+| `INV1-123`, which have no original | 1.63, 1.91, 1.65 | 1.66, 1.90, 1.66 |
+| Numbers, which have two | 1.43, 1.36, 1.32 | 2.05, 1.73, 1.73 |
+| Rows to `default` | 1.21, 1.74, 1.82 | 1.79, 2.26, 2.41 |
+| Their rerun | 1.95, 2.48, 2.19 | 3.04, 3.37, 4.00 |
