@@ -63,7 +63,7 @@ func TestWriteFormatFixture(t *testing.T) {
 	c.runOnline(0, "evidence submit --votes %s --out %s", c.writeConflictingVotes(1), getPath("evidence"))
 	requireNoError(t, os.WriteFile(getPath("payments.csv"), []byte(fixturePayments), 0o600))
 	c.runOnline(1, "transfer submit %s --out %s", getPath("payments.csv"), getPath("results.csv"))
-	c.runOnline(0, "group post 201:101:3.00:USD --deadline 2100-01-01T00:00:00Z --reference pending --firm firm00")
+	c.runOnline(3, "group post 201:101:3.00:USD --deadline 2100-01-01T00:00:00Z --reference pending --firm firm00")
 	c.submitProposal(0, "--register-asset GILT/0=firm00", "firm00")
 	c.runOnline(0, "transfer get --firm firm00 --reference single --receipt %s", getPath("receipt.json"))
 	c.runOnline(0, "account get 101 --proof %s", getPath("balance.json"))

@@ -218,7 +218,7 @@ func TestSecondPersonApprovesAndOnlyPartiesSeeTheGroup(t *testing.T) {
 	expectText(t, c.runOnline(1, "firm set-threshold none USD --firm firm00 --key %s", approverPath), "needs one of the roles admin")
 	payments := writeTemporaryFile(t, "payment.csv", paymentHeader+"101,201,500.01,USD,large,\n")
 	expectText(t, c.runOnline(1, "transfer submit %s", payments), "approval_required")
-	id := findText(t, `Group: +(\w+)`, c.runOnline(0, "group post 101:201:500.01:USD --deadline 1h --reference large-2 --firm firm00"))
+	id := findText(t, `Group: +(\w+)`, c.runOnline(3, "group post 101:201:500.01:USD --deadline 1h --reference large-2 --firm firm00"))
 
 	payee, stranger := c.writeFirmConfig("firm01", c.getGenesisPath(), c.Nodes), c.writeFirmConfig("firm02", c.getGenesisPath(), c.Nodes)
 	expectText(t, runCommand(t, 0, "group list --config %s", payee), "waiting for firm00", "500.01 USD from account 101 to account 201")
@@ -245,7 +245,7 @@ func TestTradeReadsAsPaidOnlyOnceItHasSettled(t *testing.T) {
 	c := startConsortium(t)
 	receipt := filepath.Join(t.TempDir(), "receipt.json")
 	postTrade := func(reference string) string {
-		output := c.runOnline(0, "group post 101:201:5.00:USD 201:301:7.00:USD 301:101:9.00:USD --deadline 1h --reference %s --firm firm00", reference)
+		output := c.runOnline(3, "group post 101:201:5.00:USD 201:301:7.00:USD 301:101:9.00:USD --deadline 1h --reference %s --firm firm00", reference)
 		return findText(t, `Status: +pending .*\nGroup: +(\w+)`, output)
 	}
 	id := postTrade("trade")

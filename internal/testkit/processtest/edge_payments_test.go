@@ -27,7 +27,7 @@ func TestUnknownDebitAccountOfASingleFirmFailsWithAReceipt(t *testing.T) {
 func TestRerunOfAPostKeepsTheFinalReceipt(t *testing.T) {
 	c, path := startConsortium(t), filepath.Join(t.TempDir(), "receipt.json")
 	const post = "group post 101:201:3.00:USD 201:101:1.00:USD --deadline 2100-01-01T00:00:00Z --reference trade --firm firm00 --receipt %s"
-	c.runOnline(0, "group approve %s --firm firm01", findText(t, `Group: +(\w+)`, c.runOnline(0, post, path)))
+	c.runOnline(0, "group approve %s --firm firm01", findText(t, `Group: +(\w+)`, c.runOnline(3, post, path)))
 	firstLeg := c.runOnline(0, "transfer get --firm firm00 --reference trade --receipt %s", path)
 	expected, err := os.ReadFile(path)
 	requireNoError(t, err)

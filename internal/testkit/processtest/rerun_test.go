@@ -3,6 +3,7 @@ package processtest
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -135,4 +136,40 @@ func TestOutageIsNoFaultOfAFile(t *testing.T) {
 		}
 	}
 	expectText(t, c.submitRows(2, "--timeout 100ms", "101,201,-1,USD,a,BBBBDEFF"), "is negative")
+}
+
+func TestGroupPostExitsWithZeroOnlyOnceItHasSettled(t *testing.T) {
+	c := startConsortium(t)
+	const post = "group post 201:101:9:USD --deadline 8h --reference %s --firm firm00"
+	for command, expectedExitCode := range map[string]int{"approve": 0, "withdraw": 1} {
+		c.runOnline(0, "group "+command+" %s --firm firm01", findText(t, `Group: +(\w+)`, c.runOnline(3, post, command)))
+		c.runOnline(expectedExitCode, post, command)
+	}
+}
+
+func TestCrossedAffirmationsBothReportTheSettlement(t *testing.T) {
+	t.Parallel()
+	options := devnettest.NewInitOptions(t, 4)
+	options.Parameters.BlockIntervalMs = 1000
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	sides := [][2]string{{"firm00", "firm01"}, {"firm01", "firm00"}}
+	for index, side := range sides {
+		text := fmt.Sprintf("reference,trade_id,counterparty,debit_account,credit_account,amount,asset\nS,FX-1,%s,102,202,%d,USD\n\n", side[1], index+1)
+		c.runOnline(3, "trade post %s --deadline 1h --firm %s", writeTemporaryFile(t, "trade.csv", text), side[0])
+	}
+	var commands []*exec.Cmd
+	for _, side := range sides {
+		argument := "FX-1=" + findText(t, `, id (\w+)`, c.runOnline(0, "trade alleged --firm %s", side[0]))
+		commands = append(commands, devnettest.NewCommand(t, "trade", "affirm", argument, "--firm", side[0], "--counterparty", side[1], "--follow", "--devnet", c.Directory))
+	}
+	for _, command := range commands {
+		command.Stdout = new(strings.Builder)
+		command.Stderr = command.Stdout
+		requireNoError(t, command.Start())
+	}
+	for _, command := range commands {
+		if err := command.Wait(); err != nil {
+			t.Errorf("%v ended with %v, expected exit status 0: %s", command.Args, err, command.Stdout)
+		}
+	}
 }

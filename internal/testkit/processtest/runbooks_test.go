@@ -169,8 +169,8 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	oldRows := paymentHeader + "101,301,7.00,USD,paid,\n"
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", oldRows))
 	const postTrade = "group post 301:401:1.00:USD 101:101:1.00:USD --deadline 1h --firm firm00 --reference %s"
-	c.runOnline(0, postTrade, "posted")
-	c.runOnline(0, "group approve %s --firm firm02", findText(t, `Group: +(\w+)`, c.runOnline(0, postTrade, "traded")))
+	c.runOnline(3, postTrade, "posted")
+	c.runOnline(0, "group approve %s --firm firm02", findText(t, `Group: +(\w+)`, c.runOnline(3, postTrade, "traded")))
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
 	c.runOnline(0, "feed --firm firm01 --exec cat --cursor-file %s", cursorPath)
 	receipt, height := c.settlePayment("5.00"), c.getHeight()
@@ -199,7 +199,7 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	expectText(t, groupOutput, "that use has the status settled") // The row "unpaid" has paid on the successor.
 	tradeFile := writeTemporaryFile(t, "trade.csv", paymentHeader+"101,301,1.00,USD,traded,\n")
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", tradeFile, payerConfig), "has the status settled on an earlier chain")
-	expectText(t, runCommand(t, 0, postTrade+" --config %s", "posted", payerConfig), "Status:    pending")
+	expectText(t, runCommand(t, 3, postTrade+" --config %s", "posted", payerConfig), "Status:    pending")
 	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(genesisPath), "firm00.references")))
 	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", oldFile, payerConfig), "firm00.references")
 }

@@ -201,6 +201,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 	if report.isPost = r.command.Flag(followFlag) != nil; report.isPost {
 		report.Instruction, endErr = r.updatePostResult(&result)
 	}
+	report.isPost = report.isPost || report.Group != nil
 	report.Status, report.Position, report.IsRepeat = result.Status, types.Position{Height: result.Height, Index: result.Index}, result.IsRepeat
 	report.isAtEnd = result.HasReceipt() && result.GetOutcome().Action == nil
 	report.Reason = r.explainResult(value, &result)

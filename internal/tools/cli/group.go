@@ -55,6 +55,7 @@ func newGroupPostCommand() *cobra.Command {
 			}
 			return &action.PostGroup{Rows: rows, Deadline: deadline.Time}, err
 		})
+	command.Long = postExitStatusHelp
 	command.Example = "  zuvaro group post 101:201:9950.00:USD 202:102:100:GILT30 --deadline 2030-01-31T16:00:00Z --reference trade-17 --config client.toml"
 	command.Flags().Var(&deadline, "deadline", deadlineHelp)
 	requireFlags(command, "deadline")

@@ -143,7 +143,9 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string, reviewedIDs []action.
 // selectTrades returns the alleged trade of each id, or nil if the firm has no more to do for it. It replaces each id by the
 // spelling under which the firm uses it, because lookalike ids match, and a lookup is exact.
 func (a *tradeAffirmation) selectTrades(ctx context.Context, openTrades []client.Instruction, tradeIDs []string) ([]*client.Instruction, error) {
-	getKey := func(tradeID string) string { return lookalike.Fold(types.GetTradeReference(a.other.ID, tradeID)) }
+	getKey := func(tradeID string) string {
+		return lookalike.ListFoldedForms(types.GetTradeReference(a.other.ID, tradeID))[1]
+	}
 	byKey, isListed := map[string]*client.Instruction{}, map[string]bool{}
 	spellings := map[string]string{}
 	for index := range openTrades {
@@ -200,8 +202,10 @@ func (a *tradeAffirmation) reportTrades(ctx context.Context, tradeIDs []string, 
 			result := affirmations[0]
 			if affirmations = affirmations[1:]; !isAcceptedStatus(result.Status) {
 				fmt.Fprintf(output, "Trade %q: the affirmation is %s\n", tradeID, describeResult(&result))
-				hasFailure = true
-				continue
+				if !a.isAffirmedOtherwise(ctx, tradeID, &result) {
+					hasFailure = true
+					continue
+				}
 			}
 		}
 		affirmedIDs = append(affirmedIDs, tradeID)
@@ -224,6 +228,17 @@ func (a *tradeAffirmation) reportTrades(ctx context.Context, tradeIDs []string, 
 		return &exitError{exitOpen, errors.New("trade list shows what the pending trades wait for")}
 	}
 	return nil
+}
+
+// isAffirmedOtherwise reports whether affirmation may have failed because the other firm's or another desk's came first.
+// The firm's use of tradeID then has the status of the trade.
+func (a *tradeAffirmation) isAffirmedOtherwise(ctx context.Context, tradeID string, affirmation *client.Result) bool {
+	sides, err := a.findOwnSides(ctx, []string{tradeID})
+	if err != nil {
+		return !errors.Is(err, client.ErrNotFound) // The caller's lookup reports it.
+	}
+	hasOtherTarget := slices.Contains([]string{types.StatusNotPermitted.String(), types.StatusNotFound.String(), types.StatusNotAccountOwner.String()}, affirmation.Status)
+	return sides[0].Status == client.StatusSettled || hasOtherTarget || errors.Is(affirmation.Err, client.ErrReferenceUsed)
 }
 
 func describeResult(result *client.Result) string {

@@ -60,7 +60,7 @@ func (c *tradeCollector) addLeg(row TransferRow) error {
 	row.Group, row.ContinuesGroup = row.Reference, len(c.rows) > 0 && c.rows[len(c.rows)-1].Reference == row.Reference
 	if !row.ContinuesGroup {
 		fields := row.Options.GetFields()
-		reference, tradeReference := lookalike.Fold(row.Reference), lookalike.Fold(types.GetTradeReference(*fields.CreditFirm, fields.TradeID))
+		reference, tradeReference := lookalike.Fold(row.Reference), lookalike.ListFoldedForms(types.GetTradeReference(*fields.CreditFirm, fields.TradeID))[1]
 		if line, isUsed := c.referenceLines[reference]; isUsed {
 			return fmt.Errorf("reference %q, or a lookalike, starts a trade on line %d; make the legs of a trade adjacent, and give each trade its own reference", row.Reference, line)
 		}
