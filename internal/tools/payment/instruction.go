@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -16,7 +17,7 @@ func DescribeStage(instruction *client.Instruction) string {
 		}
 		return fmt.Sprintf("unmatched: the sides of trade %q differ in %s", instruction.TradeID, instruction.DifferingField)
 	case client.StageUnapproved:
-		return "needs an approval of " + strings.Join(instruction.MissingFirms, ", ")
+		return "needs an approval of " + cmp.Or(strings.Join(instruction.MissingFirms, ", "), "another firm") // A mere payee gets no names.
 	case client.StageQueued:
 		var parts []string
 		for _, shortfall := range instruction.Shortfalls {
