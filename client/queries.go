@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -34,6 +35,8 @@ func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (R
 	switch earlierErr := f.earlierReferences.CheckUnused(types.ReferenceQuery{Reference: reference}); {
 	case earlierErr == nil:
 		return result, err
+	case errors.Is(earlierErr, referencefile.ErrDamaged):
+		return result, fmt.Errorf("look up reference %q on the earlier chains: %w", reference, earlierErr)
 	case errors.Is(err, ErrNotFound) || getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED:
 		return result, fmt.Errorf("%w: %w", ErrReferenceUsed, earlierErr)
 	default:

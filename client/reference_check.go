@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,10 +21,10 @@ func (r *row) checkEarlierChains() error {
 	for _, transfer := range r.getFurtherTransfers() {
 		err = cmp.Or(err, r.firm.earlierReferences.CheckUnused(transfer.GetReferenceQuery()))
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrReferenceUsed, err)
+	if err == nil || errors.Is(err, referencefile.ErrDamaged) { // checkReferences then fails too, which makes the row unknown.
+		return err
 	}
-	return nil
+	return fmt.Errorf("%w: %w", ErrReferenceUsed, err)
 }
 
 // recordEarlierUses skips a co-signed batch, which another firm may hold and execute all the same. SignDraft has checked it.

@@ -221,3 +221,20 @@ func TestNearNodeReturnsTheReceiptsOfADistantOwnNodeAndGetsNoUncheckedBatch(t *t
 		t.Error("another firm got a batch that the own node had not checked")
 	}
 }
+
+func TestDamagedReferenceFileMakesRowsUnknown(t *testing.T) {
+	t.Parallel()
+	f, earlier := newFixture(t, longWindow), newRow(0, "earlier", 1)
+	c := f.newSubmitFirstClient(client.Options{})
+	var builder referencefile.Builder
+	builder.Add(earlier.Transfer.GetReferenceQuery(), referencefile.Use{Position: types.Position{Height: 1}, Status: types.StatusSettled})
+	data := builder.Encode()
+	c.SetEarlierReferences(earlier.Firm, chaintest.Must(referencefile.Decode(data, &types.GenesisFirm{UsedReferencesHash: crypto.HashBytes(data)})))
+	clear(data)
+	if result := f.settle(c, earlier)[0]; result.Status != client.StatusUnknown || !errors.Is(result.Err, referencefile.ErrDamaged) {
+		t.Errorf("the row is %s with the error %v, expected unknown with ErrDamaged", result.Status, result.Err)
+	}
+	if _, err := c.GetTransfer(t.Context(), earlier.Firm, "earlier"); !errors.Is(err, referencefile.ErrDamaged) {
+		t.Errorf("the lookup returns %v, expected ErrDamaged", err)
+	}
+}

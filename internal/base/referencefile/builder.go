@@ -59,7 +59,7 @@ type Builder struct {
 func (b *Builder) AddFile(file File) {
 	b.lacksTerms, b.lacksExtendedKeys = b.lacksTerms || file.lacksTerms, b.lacksExtendedKeys || file.lacksExtendedKeys
 	b.entries.addMemoryRun(b.entries.takeUnsorted())
-	b.entries.addMemoryRun(file.entries)
+	b.entries.addRun(file.entries, 0, file.entries.getSize())
 }
 
 // RequireLookalikes makes the written file need a lookalike file, even if it has no use.

@@ -73,10 +73,15 @@ func (f File) WithLookalikes(data []byte, firm *types.GenesisFirm) (File, error)
 		return f, nil
 	}
 	hasher, size := f.newLookalikesHasher(firm), max(len(data)-sha256.Size, 0)
-	if hasher.Write(data[:size]); size%entrySize != 1 || data[0] != formatVersion || !bytes.Equal(hasher.Sum(nil), data[size:]) {
+	version, entries, err := readEntries(GetLookalikesName(firm.Name), data[:size], hasher)
+	if err != nil {
+		return f, err
+	}
+	var checksum [sha256.Size]byte
+	if catchFault(func() { copy(checksum[:], data[size:]) }) != nil || size%entrySize != 1 || version != formatVersion || !bytes.Equal(hasher.Sum(nil), checksum[:]) {
 		return f, fmt.Errorf("%s is damaged, or belongs to another chain; write it again with \"zuvaro founding lookalikes\"", GetLookalikesName(firm.Name))
 	}
-	f.lookalikes = &File{entries: data[1:size]}
+	f.lookalikes = &File{entries: entries}
 	return f, nil
 }
 
@@ -106,12 +111,12 @@ func LoadWithoutLookalikes(directory string, genesis *types.Genesis, firm *types
 var ErrLookalikesMissing = errors.New("the firm's reference file lacks lookalikes, because release 0.2.0 or 0.3.0 exported its references; " +
 	"write FIRM.lookalikes with \"zuvaro founding lookalikes\", and put it beside the genesis file")
 
-// CheckCoverage returns ErrLookalikesMissing if the file needs a lookalike file and has none.
+// CheckCoverage returns ErrLookalikesMissing if the file needs a lookalike file and has none, and otherwise the result of CheckIntegrity.
 func (f File) CheckCoverage() error {
 	if f.lacksExtendedKeys && f.lookalikes == nil {
 		return ErrLookalikesMissing
 	}
-	return nil
+	return f.CheckIntegrity()
 }
 
 // LookalikesBuilder builds the lookalike file of one reference file from the outcomes of the earlier chains.
@@ -125,7 +130,7 @@ type LookalikesBuilder struct {
 
 // NewLookalikesBuilder returns the builder for file.
 func NewLookalikesBuilder(file File) *LookalikesBuilder {
-	return &LookalikesBuilder{file: file, isMatched: make([]bool, len(file.entries)/entrySize)}
+	return &LookalikesBuilder{file: file, isMatched: make([]bool, file.entries.getSize()/entrySize)}
 }
 
 // Add adds the lookalike keys of a use on an earlier chain, unless the reference file lacks its reference.
@@ -136,7 +141,7 @@ func (b *LookalikesBuilder) Add(query types.ReferenceQuery) {
 	}
 	b.builder.Add(query, use)
 	for _, key := range append(listLookalikeKeys(query), getKey(query.Reference)) {
-		if index, isFound := b.file.findIndex(key); isFound && !b.isMatched[index] {
+		if _, index, isFound := b.file.entries.findEntry(key); isFound && !b.isMatched[index] {
 			b.isMatched[index] = true
 			b.matchedCount++
 		}
@@ -177,6 +182,9 @@ func (b *LookalikesBuilder) Spill(spillFile *os.File) error { return b.builder.S
 
 // Write writes the lookalike file of firm.
 func (b *LookalikesBuilder) Write(writer io.Writer, firm *types.GenesisFirm) error {
+	if err := b.file.CheckIntegrity(); err != nil {
+		return err
+	}
 	hasher := b.file.newLookalikesHasher(firm)
 	if err := b.builder.Write(io.MultiWriter(writer, hasher)); err != nil {
 		return err

@@ -3,12 +3,11 @@
 package referencefile
 
 import (
-	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
-	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
@@ -58,7 +57,7 @@ type Use struct {
 
 // File is the entries of an authenticated file. The zero value lists nothing.
 type File struct {
-	entries []byte
+	entries *checkedEntries
 	// lacksTerms marks a file of spellingsVersion.
 	lacksTerms bool
 	// lacksExtendedKeys marks a file of spellingsVersion or unextendedVersion.
@@ -87,18 +86,23 @@ func Decode(data []byte, firm *types.GenesisFirm) (File, error) {
 	if firm.UsedReferencesHash.IsZero() {
 		return File{}, nil
 	}
-	if hash := crypto.HashBytes(data); hash != firm.UsedReferencesHash {
+	hasher := sha256.New()
+	version, entries, err := readEntries(GetName(firm.Name), data, hasher)
+	if err != nil {
+		return File{}, err
+	}
+	if hash := types.Hash(hasher.Sum(nil)); hash != firm.UsedReferencesHash {
 		return File{}, fmt.Errorf("%s has %d bytes and SHA-256 %s, but the genesis names %s", GetName(firm.Name), len(data), hash, firm.UsedReferencesHash)
 	}
-	if len(data)%entrySize != 1 || data[0] < spellingsVersion || data[0] > formatVersion {
+	if len(data)%entrySize != 1 || version < spellingsVersion || version > formatVersion {
 		return File{}, fmt.Errorf("%s is not a reference file of version %d to %d", GetName(firm.Name), spellingsVersion, formatVersion)
 	}
-	return File{entries: data[1:], lacksTerms: data[0] == spellingsVersion, lacksExtendedKeys: data[0] <= unextendedVersion}, nil
+	return File{entries: entries, lacksTerms: version == spellingsVersion, lacksExtendedKeys: version <= unextendedVersion}, nil
 }
 
-// Find returns the use of exactly reference, and prefers one that settled.
+// Find returns the use of exactly reference, and prefers one that settled. The result holds only if CheckIntegrity succeeds afterwards.
 func (f File) Find(reference string) (use Use, isFound bool) {
-	if len(f.entries) == 0 && f.lookalikes == nil {
+	if f.entries.getSize() == 0 && f.lookalikes == nil {
 		return Use{}, false
 	}
 	key := getKey(reference)
@@ -117,8 +121,13 @@ type RepeatError struct {
 }
 
 // CheckUnused returns an error that describes the use of which the row of query would be a duplicate, if there is one.
-// Without the terms of a use, any row with a lookalike reference counts as its duplicate.
+// Without the terms of a use, any row with a lookalike reference counts as its duplicate. An error with ErrDamaged describes no use.
 func (f File) CheckUnused(query types.ReferenceQuery) error {
+	err := f.findDuplicate(query)
+	return cmp.Or(f.CheckIntegrity(), err)
+}
+
+func (f File) findDuplicate(query types.ReferenceQuery) error {
 	lookalikeUse, hasLookalike := f.findLookalike(query)
 	if use, isUsed := f.Find(query.Reference); isUsed {
 		if use.Status != types.StatusSettled && hasLookalike && lookalikeUse.Status == types.StatusSettled {
@@ -154,7 +163,7 @@ func (f File) CheckUnused(query types.ReferenceQuery) error {
 
 // findLookalike returns a use with the terms of query and a lookalike of its reference, and prefers one that settled.
 func (f File) findLookalike(query types.ReferenceQuery) (use Use, isFound bool) {
-	if query.Terms == 0 || (len(f.entries) == 0 && f.lookalikes == nil) {
+	if query.Terms == 0 || (f.entries.getSize() == 0 && f.lookalikes == nil) {
 		return Use{}, false
 	}
 	for _, key := range listLookalikeKeys(query) {
@@ -177,16 +186,12 @@ func (f File) describeUse(u Use) string {
 	return fmt.Sprintf("the status %s on an earlier chain, at height %d, index %d", u.Status, u.Height, u.Index)
 }
 
-func (f File) findIndex(key []byte) (index int, isFound bool) {
-	return sort.Find(len(f.entries)/entrySize, func(index int) int { return bytes.Compare(key, f.entries[index*entrySize:][:keySize]) })
-}
-
 func (f File) findKey(key []byte) (use Use, isFound bool) {
-	index, isFound := f.findIndex(key)
+	found, _, isFound := f.entries.findEntry(key)
 	if !isFound {
 		return Use{}, false
 	}
-	value := f.entries[index*entrySize+keySize:]
+	value := found[keySize:]
 	position := types.Position{Height: types.Height(binary.BigEndian.Uint64(value)), Index: binary.BigEndian.Uint32(value[8:])}
 	return Use{Position: position, Status: types.Status(value[12])}, true
 }

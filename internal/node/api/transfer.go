@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -115,7 +116,9 @@ func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, referen
 	}
 	file, isFileMissing := s.PredecessorFiles.GetFile(firm)
 	if file != nil {
-		if err := file.CheckUnused(queries[0]); err != nil {
+		if err := file.CheckUnused(queries[0]); errors.Is(err, referencefile.ErrDamaged) {
+			isFileMissing = true
+		} else if err != nil {
 			return types.Position{}, newError(codeReferenceUsed, "this chain has no receipt, but reference %v", err)
 		}
 	}

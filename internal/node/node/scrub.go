@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
@@ -25,11 +26,23 @@ func (n *node) scrubStore(ctx context.Context) {
 		snapshots: history.StoredSnapshots{Store: n.replica.Store, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}},
 		state:     n.replica.State, getEpochProofs: n.replica.LightClient.GetEpochProofs,
 	}
+	var referenceScrub sync.WaitGroup
+	defer referenceScrub.Wait()
+	referenceScrub.Go(func() { n.scrubReferenceFiles(ctx) })
 	runScrubber(ctx, n.replica.Store, n.home.Config.Storage.ScrubBytesPerSecond, func() {
 		if err := files.scrubFiles(ctx); err != nil {
 			n.logger.Warn("cannot scrub all snapshots and epoch proofs", "error", err)
 		}
 	})
+}
+
+// scrubReferenceFiles reads the files of a successor chain repeatedly until ctx ends. The start has just read them.
+func (n *node) scrubReferenceFiles(ctx context.Context) {
+	for bytesPerSecond := n.home.Config.Storage.ScrubBytesPerSecond; bytesPerSecond > 0 && wait.ForDelay(ctx, scrubPassInterval) == nil; {
+		if err := n.predecessorFiles.ScrubFiles(ctx, bytesPerSecond); err != nil {
+			n.replica.Store.ReportDamage(err)
+		}
+	}
 }
 
 // runScrubber reads the whole log repeatedly until ctx ends. Damage that it finds makes heights missing,

@@ -4,7 +4,9 @@ package references
 
 import (
 	"context"
+	"errors"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -115,7 +117,11 @@ func (l Local) FindUses(ctx context.Context, firm types.FirmID, queries []types.
 	}
 	file, isFileMissing := l.PredecessorFiles.GetFile(firm)
 	for index := 0; file != nil && index < len(queries); index++ {
-		uses[index].IsOnPredecessor = file.CheckUnused(queries[index]) != nil
+		err := file.CheckUnused(queries[index])
+		if errors.Is(err, referencefile.ErrDamaged) {
+			return uses, false
+		}
+		uses[index].IsOnPredecessor = err != nil
 	}
 	return uses, covered.First == 1 && covered.Last >= height && !isFileMissing
 }

@@ -1,10 +1,15 @@
 package references
 
 import (
+	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -42,7 +47,25 @@ func (f PredecessorFiles) LoadFiles(genesis *types.Genesis, directory string, is
 	}
 }
 
-// GetFile returns the file of firm or nil, and whether this node lacks that file or its lookalike file.
+// ScrubFiles reads every loaded file at bytesPerSecond until ctx ends, and returns their damage.
+func (f PredecessorFiles) ScrubFiles(ctx context.Context, bytesPerSecond int64) (damage error) {
+	const stepBytes = 1 << 20
+	for _, entry := range f {
+		file := entry.Load()
+		if file == nil {
+			continue
+		}
+		for reader := file.NewReader(); ; {
+			if _, err := io.CopyN(io.Discard, reader, stepBytes); err != nil || wait.ForDelay(ctx, ratelimit.GetCost(stepBytes, bytesPerSecond)) != nil {
+				break
+			}
+		}
+		damage = errors.Join(damage, file.CheckIntegrity())
+	}
+	return damage
+}
+
+// GetFile returns the file of firm or nil, and whether this node lacks that file or its lookalike file, or has found one damaged.
 func (f PredecessorFiles) GetFile(firm types.FirmID) (file *referencefile.File, isMissing bool) {
 	entry := f[firm]
 	if entry == nil {

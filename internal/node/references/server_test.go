@@ -143,3 +143,24 @@ func TestPeerIsChargedForItsQueries(t *testing.T) {
 }
 
 func (responseChannel) GetRoundTrip(transport.PeerID) (time.Duration, bool) { return 0, true }
+
+func TestDamagedReferenceFileMakesAnswersIncomplete(t *testing.T) {
+	for _, isScrubbed := range []bool{false, true} {
+		service, _ := startServer(t)
+		local, builder := service.config.Local, new(referencefile.Builder)
+		builder.Add(types.ReferenceQuery{Reference: "old"}, referencefile.Use{Position: types.Position{Height: 99}, Status: types.StatusSettled})
+		data := builder.Encode()
+		local.PredecessorFiles[0].Store(new(chaintest.Must(referencefile.Decode(data, &types.GenesisFirm{UsedReferencesHash: crypto.HashBytes(data)}))))
+		clear(data)
+		if isScrubbed {
+			if err := local.PredecessorFiles.ScrubFiles(t.Context(), 1<<30); !errors.Is(err, referencefile.ErrDamaged) {
+				t.Errorf("the scrub returns %v, expected ErrDamaged", err)
+			}
+		} else if uses, isComplete := local.FindUses(t.Context(), 0, []types.ReferenceQuery{{Reference: "old"}}, 1); isComplete || uses[0].IsOnPredecessor {
+			t.Errorf("FindUses = %+v, %t; expected no use and an incomplete answer", uses, isComplete)
+		}
+		if _, isMissing := local.PredecessorFiles.GetFile(0); !isMissing {
+			t.Errorf("isScrubbed = %t: the damaged file counts as usable", isScrubbed)
+		}
+	}
+}
