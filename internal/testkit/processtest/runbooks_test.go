@@ -246,7 +246,7 @@ func TestRunbookRestartAfterAFork(t *testing.T) {
 
 	// These proofs are above the payment of each branch, so they do not show that it may be discarded.
 	expectText(t, runCommand(t, 2, "founding export --home %s --name second --founders firm00,firm01 --out %s --height %s --fork-proof %s --fork-proof %s",
-		c.GetHomeDirectory("v000"), filepath.Join(t.TempDir(), "export"), strconv.Itoa(commonHeight), first, second), "has acknowledged batches")
+		c.GetHomeDirectory("v000"), filepath.Join(t.TempDir(), "export"), strconv.Itoa(commonHeight), first, second), "has batches or evidence, which a node may have acknowledged")
 	_, configPath := c.foundSuccessor("--other-branch OTHER_HOME --forfeit firm02=900 --forfeit firm03=900 --height " + strconv.Itoa(commonHeight))
 	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000005.00")
 	expectText(t, runCommand(t, 0, "account get 900 --config %s", configPath), "40.00")

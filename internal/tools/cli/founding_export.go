@@ -35,7 +35,8 @@ func newFoundingExportCommand() *cobra.Command {
 this one under a new chain id, and FIRM.references with the references that each firm has used. If this
 chain is itself a successor, its own .references and .lookalikes files must be beside the node's genesis
 file or in the home directory.
-Pruned heights are read from the archive. The same height and flags give the same files on every node.`,
+FIRM` + lastEntriesSuffix + ` has the entries of the last blocks, which the old feed may never deliver.
+Pruned heights are read from the archive. The same height and flags give the same charter on every node.`,
 		Args: cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.exportState(command) }),
 	}
@@ -144,9 +145,13 @@ func (e *successorExport) writeFiles(command *cobra.Command, node *founding.Stop
 			return err
 		}
 	}
+	entryNotes, err := writeLastEntries(node, snapshot, e.outputDirectory)
+	if err != nil {
+		return err
+	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "Height:  %d\nCharter: %s\n", snapshot.GetHeight(), charter.GetHash())
-	for _, note := range notes {
+	for _, note := range append(notes, entryNotes...) {
 		fmt.Fprintf(output, "Note: %s.\n", note)
 	}
 	return writeDocument(filepath.Join(e.outputDirectory, charterFileName), charter)

@@ -144,11 +144,7 @@ func readSaltSeed(accountsPath string, genesis *types.Genesis) (crypto.Seed, err
 }
 
 func (c *LookalikeCollector) addBlock(node *StoppedNode, height types.Height) (blockTime types.Time, hasOmittedUse bool, err error) {
-	committed, err := node.log.GetFullHistory().ReadCommitted(height)
-	if err != nil {
-		return 0, false, err
-	}
-	results, err := ledger.DecodeResults(committed.Block, committed.Results)
+	committed, results, err := node.readResults(height)
 	if err != nil {
 		return 0, false, err
 	}

@@ -138,22 +138,25 @@ func (n *StoppedNode) replaySnapshot(ctx context.Context, height types.Height) (
 	return snapshot, err
 }
 
+func (n *StoppedNode) readResults(height types.Height) (committed *store.Committed, results *ledger.Results, err error) {
+	if committed, err = n.log.GetFullHistory().ReadCommitted(height); err == nil {
+		results, err = ledger.DecodeResults(committed.Block, committed.Results)
+	}
+	return committed, results, err
+}
+
 func (n *StoppedNode) checkDiscardedBlocks(exportHeight types.Height, fork *Fork) error {
 	lastUndisputedHeight := n.log.GetTip()
 	if fork != nil && fork.Height > exportHeight { // An export at or above the fork has chosen its branch.
 		lastUndisputedHeight = min(lastUndisputedHeight, fork.Height-1)
 	}
 	for height := lastUndisputedHeight; height > exportHeight; height-- {
-		var results *ledger.Results
-		committed, err := n.log.GetFullHistory().ReadCommitted(height)
-		if err == nil {
-			results, err = ledger.DecodeResults(committed.Block, committed.Results)
-		}
+		committed, results, err := n.readResults(height)
 		if err != nil {
 			return fmt.Errorf("check block %d, which the export would discard: %w", height, err)
 		}
 		if results.GetOutcomeCount() > 0 || len(committed.Block.Evidence) > 0 {
-			return fmt.Errorf("height is %d, but block %d has acknowledged batches or evidence; export height %d or a later one, or show with --other-branch or --fork-proof that a fork disputes that block",
+			return fmt.Errorf("height is %d, but block %d has batches or evidence, which a node may have acknowledged; export height %d or a later one, or show with --other-branch or --fork-proof that a fork disputes that block",
 				exportHeight, height, height)
 		}
 	}

@@ -24,6 +24,12 @@ import (
 // retainHeights it has archived and pruned.
 func openGeneratedNode(t *testing.T, retainHeights uint64, getBatches func(*historygen.Generator) []*types.Batch) *StoppedNode {
 	t.Helper()
+	return openNodeWithoutConfirm(t, retainHeights, 0, getBatches)
+}
+
+// openNodeWithoutConfirm is openGeneratedNode for a node that has not stored the confirm certificate of unconfirmedHeight.
+func openNodeWithoutConfirm(t *testing.T, retainHeights uint64, unconfirmedHeight types.Height, getBatches func(*historygen.Generator) []*types.Batch) *StoppedNode {
+	t.Helper()
 	parameters := types.NewDefaultParameters()
 	parameters.EpochLength, parameters.ReferenceWindow, parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 8, 4, 1, 1
 	generator, home, logger := historygen.New(historygen.Options{Parameters: parameters}), t.TempDir(), slog.New(slog.DiscardHandler)
@@ -34,7 +40,11 @@ func openGeneratedNode(t *testing.T, retainHeights uint64, getBatches func(*hist
 	chaintest.Must(0, errors.Join(os.WriteFile(settings.GenesisFile, verify.EncodeFile(generator.Genesis), 0o600), os.WriteFile(settings.AccountsFile, generator.AccountsFile, 0o600)))
 	log := chaintest.Must(store.Open(vfs.OS{}, settings.DataDirectory, store.Options{}))
 	for generator.GetHeight() < 30 {
-		if chaintest.Must(0, generator.CommitBatches(getBatches(generator)...).AppendTo(log)); generator.GetHeight() == 25 {
+		generated := generator.CommitBatches(getBatches(generator)...)
+		if generated.GetHeight() == unconfirmedHeight {
+			generated.Confirm = nil
+		}
+		if chaintest.Must(0, generated.AppendTo(log)); generator.GetHeight() == 25 {
 			chaintest.Must(0, log.SaveSnapshot(25, generator.State.CaptureSnapshot()))
 		}
 	}
