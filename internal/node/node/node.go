@@ -100,6 +100,8 @@ type node struct {
 	peerDirectory *ledger.Directory
 	// admitsFormerValidators holds from a stall of the backfill until its end.
 	admitsFormerValidators bool
+	// isHandover says that the peer list has the validators of the previous epoch.
+	isHandover bool
 }
 
 // CreateSignerRecord creates the signer record of a new key in dataDirectory.

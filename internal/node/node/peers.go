@@ -15,6 +15,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// handoverHeights is how many heights of an epoch the validators of the previous one stay peers, and so read every transfer.
+const handoverHeights = 20
+
 func (n *node) openNetwork(listener net.Listener) (err error) {
 	n.network, err = p2p.New(p2p.Config{
 		ChainID: n.home.Genesis.GetChainID(), NodeKey: n.home.NodeKey, Listener: listener, Logger: n.logger,
@@ -54,7 +57,7 @@ func listVotedPeers(directory *ledger.Directory) (peers []p2p.Peer) {
 }
 
 // updatePeers links this node with the validators of the previous, the current and the next epoch,
-// and with the latest that the light client knows. The previous ones still owe the confirms of their
+// and with the latest that the light client knows. The previous ones stay for handoverHeights, because they still owe the confirms of their
 // last height, and the latest are the sources of a node that is far behind. A change of the directory
 // makes the network check its followers again, so a revoked key is disconnected.
 func (n *node) updatePeers(view *schedule.View) {
@@ -62,19 +65,26 @@ func (n *node) updatePeers(view *schedule.View) {
 	peerSets := [3]types.Hash{view.Context.ValidatorsHash, view.Context.NextValidatorsHash, latest.GetHash()}
 	directory, _ := n.replica.State.GetDirectory()
 	admitsFormerValidators := (n.admitsFormerValidators || n.commits.backfill.isStalled()) && len(n.listMissingHeights()) > 0
-	if peerSets == n.peerSets && directory == n.peerDirectory && admitsFormerValidators == n.admitsFormerValidators && len(n.bootstrapPeers) == 0 {
+	length := view.Parameters.EpochLength
+	epoch := length.GetEpoch(view.GetHeight())
+	isHandover := view.GetHeight() < length.GetFirstHeight(epoch)+handoverHeights
+	if isHandover == n.isHandover && peerSets == n.peerSets && directory == n.peerDirectory && admitsFormerValidators == n.admitsFormerValidators && len(n.bootstrapPeers) == 0 {
 		return
 	}
-	n.peerSets, n.peerDirectory, n.admitsFormerValidators = peerSets, directory, admitsFormerValidators
+	n.peerSets, n.peerDirectory, n.admitsFormerValidators, n.isHandover = peerSets, directory, admitsFormerValidators, isHandover
 	// A block from after the start shows that the light client has reached the live validators; an older one can come from
 	// a retired peer. A listed peer can read every transfer, so the chain alone decides that from then on.
 	if n.bootstrapTime = cmp.Or(n.bootstrapTime, time.Now()); view.Context.ParentTime.ToTime().After(n.bootstrapTime) {
 		n.bootstrapPeers = nil
 	}
-	length := view.Parameters.EpochLength
-	previous, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(length.GetEpoch(view.GetHeight()))-1, 1))
+	var previous, preceding *types.ValidatorSet
+	if isHandover {
+		previous, _ = n.replica.LightClient.GetValidators(max(length.GetFirstHeight(epoch)-1, 1))
+	}
 	// Between a cutoff and the end of its epoch, the set before the latest one still decides.
-	preceding, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(n.replica.LightClient.GetLastEpoch()), 2) - 1)
+	if lastEpoch := n.replica.LightClient.GetLastEpoch(); lastEpoch > epoch {
+		preceding, _ = n.replica.LightClient.GetValidators(length.GetFirstHeight(lastEpoch) - 1)
+	}
 	// The roster has the address of a validator that has moved since the last cutoff, unless the light client knows a later cutoff.
 	roster := directory.Roster
 	if !slices.Contains(peerSets[:2], latest.GetHash()) {

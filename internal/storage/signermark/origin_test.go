@@ -89,3 +89,10 @@ func TestMarkOfRelease050IsToldFromItsCopies(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkAdvanceWitnesses(b *testing.B) {
+	witnesses := OpenWitnesses(vfs.OS{}, []string{b.TempDir(), b.TempDir()}, chainID, crypto.Ed25519PublicKey{})
+	for height := types.Height(1); b.Loop(); height++ {
+		witnesses.Advance(height)
+	}
+}

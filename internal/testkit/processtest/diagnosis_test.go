@@ -99,7 +99,7 @@ func TestValidatorThatWasRemovedWhileStoppedReportsTheRefusalOfItsKey(t *testing
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
 	c.stopNodes("v003")
 	c.runOnline(0, "evidence submit --votes %s --out %s", c.writeConflictingVotes(3), t.TempDir())
-	// A validator stays a peer for the epoch after it has left the set.
+	// A validator stays a peer for 20 heights after it has left the set.
 	height := chaintest.Must(strconv.Atoi(getReportedHeight(t, c.Nodes[0])))
 	for epochCount := 1; epochCount <= 5; epochCount++ {
 		c.waitForNodeAboveHeight(0, height+epochCount*epochLength)

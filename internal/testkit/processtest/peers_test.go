@@ -71,7 +71,7 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockAndReceivesNone(t *testing.T)
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "payment.csv", paymentHeader+"101,201,1.00,USD,"+reference+",\n"))
 	c.waitForNodeAboveHeight(3, getAccount(t, c.Directory, "101").Height)
 	c.submitProposal(0, "--set-power v003=0", "firm00", "firm01", "firm02")
-	// The validator leaves the set within two epochs, and loses its links one epoch later.
+	// The validator leaves the set within two epochs, and loses its links 20 heights later.
 	exitHeight := getAccount(t, c.Directory, "101").Height + 5*int(c.Genesis.Parameters.EpochLength)
 	for index, node := range c.Nodes[:3] {
 		c.waitForNodeAboveHeight(index, exitHeight)
@@ -83,5 +83,19 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockAndReceivesNone(t *testing.T)
 	waitForSuccess(t, "transfer", "get", "--firm", "firm00", "--reference", reference, "--config", c.writeFirmConfig("firm00", c.getGenesisPath(), c.Nodes[:1]))
 	if height := chaintest.Must(strconv.Atoi(getReportedHeight(t, c.Nodes[3]))); height > exitHeight {
 		t.Errorf("the former validator is at height %d, although it had lost its links by %d", height, exitHeight)
+	}
+}
+
+func TestRemovedValidatorReceivesNoBlockSoonAfterItHasLeftTheSet(t *testing.T) {
+	const epochLength = 100
+	options := devnettest.NewInitOptions(t, 4)
+	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 50, epochLength
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.submitProposal(0, "--set-power v003=0", "firm00", "firm01", "firm02")
+	waitForStatus(t, c.Devnet, "v003", "is not in the current validator set")
+	exitHeight := chaintest.Must(strconv.Atoi(getReportedHeight(t, c.Nodes[3]))) / epochLength * epochLength
+	c.waitForNodeAboveHeight(0, exitHeight+epochLength*3/4)
+	if height := chaintest.Must(strconv.Atoi(getReportedHeight(t, c.Nodes[3]))); height > exitHeight+epochLength/2 {
+		t.Errorf("the validator left the set after height %d, and is at height %d", exitHeight, height)
 	}
 }
