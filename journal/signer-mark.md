@@ -82,7 +82,7 @@ Release 0.5.0 trusted any mark, and a record without one. With the default path,
 In each case consensus gets no record, with the higher of record, mark and witness as the floor of its fence. The validator neither answers position requests nor counts itself, so restored
 validators form no quorum, and no message is new. The state is not stored: the cause persists until the node has recovered and written a new mark. An ordinary restart waits for nobody new.
 
-The price is availability. A moved home looks like a restored one, so a moved validator waits for a commit, and one with a third of the power needs `recreate-signer-record`.
+Two witnesses cost 30, 31 and 37 µs a height, beside 740 to 870 µs for the mark's own write on the same busy machine. The main price is availability. A moved home looks like a restored one, so a moved validator waits for a commit, and one with a third of the power needs `recreate-signer-record`.
 `devnet` adopts the marks of a devnet that was copied as a whole. The faulty nodes of the scenarios run copies of one home on purpose, so the check is an option of `node.Run` that the program always sets.
 
 **What remains.** These have the bytes and the metadata of a machine that was switched off, so only the fence guards them:

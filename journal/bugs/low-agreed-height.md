@@ -6,7 +6,7 @@
 
 | Attempt | Result |
 |---|---|
-| [A witness beside the home](../signer-mark.md#a-mark-that-knows-its-copies) | Built. The command refuses in the case as it was found, but not after the loss of the machine |
+| [A witness beside the home](../signer-mark.md#a-mark-that-knows-its-copies) | Built. The command refuses in the case as it was found, but not in a copy of it that deletes the witnesses too, as the loss of a machine does |
 | No record without its mark | Built. The restored validator signs only once its own operator has run the command |
 | The firms' receipts | Built: `--receipts DIR` refuses a height below any proof or receipt set there |
 | Requiring `--receipts` | Not built. Old receipts pass, and a firm may have none, so it would not close the gap |

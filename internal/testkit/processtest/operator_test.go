@@ -3,6 +3,7 @@ package processtest
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -86,6 +87,9 @@ func TestOperatorsResumeAChainThatLostItsSignerRecords(t *testing.T) {
 	(&consortium{Devnet: cluster, t: t}).waitForHeightOf(2, 0)
 	devnettest.Run(t, 1, recreate...) // The node is running.
 	requireNoError(t, cluster.Stop(t.Context(), "v002"))
+	home := cluster.GetHomeDirectory("v002")
+	requireNoError(t, os.Rename(filepath.Join(home, "node.key"), filepath.Join(home, "mounted.key")))
+	recreate = append(recreate, "--set", "node_key_file=mounted.key")
 	// The intact signer mark replaces neither flag.
 	expectText(t, devnettest.Run(t, 2, recreate...).Stderr, "signer mark is lost or stale", "--accept-double-signing-risk")
 	recreate = append(recreate, "--accept-double-signing-risk")
@@ -93,6 +97,7 @@ func TestOperatorsResumeAChainThatLostItsSignerRecords(t *testing.T) {
 	recreate = append(recreate, "--agreed-height", getReportedHeight(t, cluster.Nodes[0]))
 	devnettest.Run(t, 0, recreate...)
 	devnettest.Run(t, 1, recreate...) // It has a record now.
+	requireNoError(t, os.Rename(filepath.Join(home, "mounted.key"), filepath.Join(home, "node.key")))
 	devnettest.Restart(t, cluster, "v002")
 	waitForStatus(t, cluster, "v003", "SETTLING", "No firm is missing")
 	expectBalance(t, cluster.Directory, "401", "1000001.00")
