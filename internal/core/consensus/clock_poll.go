@@ -10,8 +10,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A validator whose clock refuses the blocks of firms with over a third of the power asks for the others' clocks. The
-// median of a quorum's lies between two honest ones, and may then accept a block too. See journal/bugs/fast-clock-deadline-stops-payments.md.
+// A validator whose clock refuses the blocks of two rounds of a height, or of firms with over a third of the power, asks for the others' clocks.
+// The median of a quorum's lies between two honest ones, and may then accept a block too. See journal/bugs/fast-clock-deadline-stops-payments.md.
 const (
 	// A median is valid for medianLifetime, and is renewed after half of that if it is in use.
 	medianLifetime = time.Minute
@@ -54,6 +54,10 @@ type clockPoll struct {
 
 	// refusedFirms have proposed a block that this node's clock refused, since the last poll.
 	refusedFirms map[string]bool
+	// lastRefusal is the position of the last refused block. A second one of its height starts a poll from trustedUntil on, so that two faulty
+	// proposers cannot make everyone poll again and again.
+	lastRefusal  Position
+	trustedUntil time.Duration
 	// samples is nil while no poll is open.
 	samples    map[transport.PeerID]clockSample
 	nonce      uint64
@@ -85,7 +89,8 @@ func (p *clockPoll) recordRefusal(firm string) {
 			power += validator.Power
 		}
 	}
-	if 3*power > p.view.Validators.GetTotalPower() {
+	isRepeated := p.lastRefusal.Height == p.view.GetHeight() && p.lastRefusal.Round < p.round.number && p.getNow() >= p.trustedUntil
+	if p.lastRefusal = p.getPosition(); isRepeated || 3*power > p.view.Validators.GetTotalPower() {
 		p.startPoll()
 	}
 }
@@ -120,6 +125,8 @@ func (p *clockPoll) handleClockResponse(peer transport.PeerID, response *ClockRe
 	p.samples, p.median = nil, nil
 	if own := p.config.Clock.GetWallTime(); max(own, median)-min(own, median) > maxDrift/2 {
 		p.median = &clockSample{median, now}
+	} else {
+		p.trustedUntil = now + medianLifetime
 	}
 }
 
