@@ -17,6 +17,7 @@ and nothing outside execution keeps a quorum from convicting an honest validator
 | [Trade ids with strokes never match](bugs/stroke-lookalike-trade-never-matches.md) | Sides match by either folded form |
 | [A new row overtakes funded rows](bugs/new-row-overtakes-funded-rows.md) | It joins the queue |
 | [A previewed cancellation reveals trades](bugs/cancel-preview-reveals-trades.md) | `not_found` for a firm that is no party |
+| [A house's cycles use a member's share](bugs/house-cycles-use-member-share.md) | A cycle is queued under its house |
 
 These other open bugs were examined for a need of a rule. Protocol 5 can still take one until release 0.6.0.
 

@@ -2,11 +2,13 @@ package chain_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -213,4 +215,37 @@ func TestFirmThatIsNoPartyCannotTellWhetherAnInstructionExists(t *testing.T) {
 			requireEqual(c.t, "status", status.String(), selectExpected("not_account_owner", "not_found"))
 		}
 	})
+}
+
+func TestCyclesOfAHouseUseNoShareOfItsMember(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const cycleCount = 14_000
+	for _, isUpgraded := range []bool{false, true} {
+		c := newSettlementChainOfProtocol(t, types.Protocol4, 4, func(id types.AccountID) types.Amount { return map[types.FirmID]types.Amount{3: 1000}[getOwner(id)] })
+		c.isUnchecked = true
+		batches := []*types.Batch{c.signMandate(getUSD(1), 100, farDeadline)}
+		for index := range cycleCount {
+			batches = append(batches, c.signSmallCycle(fmt.Sprint("cycle-", index), 1))
+		}
+		for chunk := range slices.Chunk(batches, 2000) {
+			c.commit(chunk...)
+		}
+		c.commit(c.signAs(1, "revoke", &action.RevokeMandate{Account: getUSD(1)}))
+		if isUpgraded {
+			c.UpgradeToProtocol5(c.state)
+		}
+		isOpen := func(reference string) bool {
+			instructions, _ := c.state.GetInstructions()
+			return instructions.IsOpen(1, reference)
+		}
+		c.commit(c.signRows(newRow(getEUR(1), getEUR(2), 5, "offset", waitFields)), c.signRows(newRow(getEUR(2), getEUR(1), 5, "back", waitFields)))
+		requireEqual(t, "open state of the row that offsets", isOpen("offset"), !isUpgraded)
+		c.commit(c.signRows(newRow(getEUR(1), getEUR(0), 7, "released", waitFields)))
+		restored := restoreSnapshot(t, c.Fixture, c.state)
+		result := chaintest.CommitBatches(c.state, c.signFunding(1), c.signRows(newRow(getEUR(3), getEUR(1), 7, "euros", types.OptionalFields{})))
+		requireEqual(t, "context after a snapshot", chaintest.CommitBlock(restored, result.Block).NextView.Context, result.NextView.Context)
+		requireEqual(t, "open state of the funded row", isOpen("released"), !isUpgraded)
+		advanceTo(c.state, c.state.GetView().GetHeight()+4)
+		requireEqual(t, "number of open cycles", len(c.listReports(ledger.InstructionQuery{Party: new(types.FirmID(0)), Limit: 100})), 0)
+	}
 }

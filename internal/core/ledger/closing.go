@@ -135,7 +135,7 @@ type release struct {
 func (c *closingStep) releaseInstructions() {
 	set := c.instructions
 	unchecked := slices.Clone(set.uncheckedAccounts)
-	if set.uncheckedAccounts = nil; set.queues.isEmpty() {
+	if set.uncheckedAccounts = nil; set.queues.isEmpty() && set.cycleQueues.isEmpty() {
 		return
 	}
 	r := &release{closingStep: c, headSequences: map[types.AccountID]uint64{}, budget: c.newBudget()}
@@ -149,7 +149,7 @@ func (c *closingStep) releaseInstructions() {
 	for _, id := range slices.Compact(unchecked) {
 		r.updateHead(id)
 		if account := &c.accounts.resolveAccount(id).accountRecord; account.balance > 0 && r.headSequences[id] == 0 { // An empty one most likely has a queue.
-			account.mayHaveQueue = account.mayHaveQueue && set.findQueued(account, math.MaxUint64) != 0
+			account.mayHaveQueue = account.mayHaveQueue && set.findQueued(account, math.MaxUint64, nil) != 0
 		}
 	}
 	r.prefetchHeads()
@@ -159,7 +159,7 @@ func (c *closingStep) releaseInstructions() {
 		}
 	}
 	for _, instruction := range r.deferred {
-		set.queues.setValue(set.editor, instruction.getQueueKey(), instruction.queue.need)
+		set.updateQueueEntry(instruction, 1)
 		set.uncheckedAccounts = append(set.uncheckedAccounts, instruction.Legs[instruction.queue.leg].Debit)
 	}
 }
@@ -202,7 +202,13 @@ func (r *release) updateHead(id types.AccountID) {
 	if !account.mayHaveQueue {
 		return
 	}
-	if sequence := r.instructions.findQueued(account, uint64(r.getAvailable(account))); sequence != r.headSequences[id] {
+	isHouseIncluded := func(house types.FirmID) bool {
+		if !r.budget.canStart(house) {
+			r.instructions.uncheckedAccounts = append(r.instructions.uncheckedAccounts, id)
+		}
+		return r.budget.canStart(house)
+	}
+	if sequence := r.instructions.findQueued(account, uint64(r.getAvailable(account)), isHouseIncluded); sequence != r.headSequences[id] {
 		if r.headSequences[id] = sequence; sequence != 0 {
 			heap.Push(&r.heads, queueHead{sequence, id})
 		}
@@ -221,9 +227,14 @@ func (r *release) tryHead(head queueHead) {
 		chargedFirm = instruction.Firm
 	}
 	if instruction.GetEffectiveDeadline() <= r.horizon || !r.budget.canStart(chargedFirm) {
-		r.budget.chargeLegs(accountFirm, 1)
-		r.deferred = append(r.deferred, instruction)
-		set.queues.deleteKey(set.editor, instruction.getQueueKey())
+		if !set.hasCycleQueues {
+			chargedFirm = accountFirm
+		}
+		if r.budget.canStart(chargedFirm) { // Otherwise updateHead skips all cycles of that house.
+			r.budget.chargeLegs(chargedFirm, 1)
+			r.deferred = append(r.deferred, instruction)
+			set.updateQueueEntry(instruction, -1)
+		}
 		r.updateHead(head.account)
 		return
 	}

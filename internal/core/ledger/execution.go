@@ -59,6 +59,9 @@ func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme typ
 		results: newResults(key, &view.Context),
 	}
 	execution.results.isDivisionSalted = view.Protocol >= types.Protocol5
+	if view.Protocol >= types.Protocol5 && !l.instructions.hasCycleQueues {
+		execution.editInstructions().separateCycleQueues()
+	}
 	if view.Protocol >= types.Protocol3 {
 		execution.expireGroups()
 		execution.resetDailySums()

@@ -146,9 +146,10 @@ func (s *InstructionSet) write(writer *bufio.Writer) {
 }
 
 // readInstructionSet reads what write wrote. Only its hash shows that the content is consistent.
-func readInstructionSet(reader io.Reader, firmCount int) (*InstructionSet, error) {
+func readInstructionSet(reader io.Reader, directory *Directory) (*InstructionSet, error) {
+	firmCount := len(directory.Firms)
 	set, err := DecodeSection(reader, func(reader *codec.Reader) *InstructionSet {
-		set := &InstructionSet{editor: new(editor), openedCount: reader.ReadUint64()}
+		set := &InstructionSet{editor: new(editor), openedCount: reader.ReadUint64(), hasCycleQueues: directory.Protocol >= types.Protocol5}
 		maxFirmCount := firmCount * toInteger(set.openedCount > 0)
 		set.firms = codec.ReadList(reader, maxFirmCount, func(reader *codec.Reader) firmInstructions {
 			return firmInstructions{offsetCursor: indexKey{reader.ReadUint64(), reader.ReadUint64()}}

@@ -140,7 +140,7 @@ func (e *Execution) overtakesFundedInstruction() bool {
 			return false
 		}
 		account := &e.accounts.resolveAccount(debit.account).accountRecord
-		return account.mayHaveQueue && e.instructions.findQueued(account, uint64(e.getAvailable(account))) != 0
+		return account.mayHaveQueue && e.instructions.findQueued(account, uint64(e.getAvailable(account)), nil) != 0
 	})
 }
 

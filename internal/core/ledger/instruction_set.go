@@ -35,7 +35,11 @@ type InstructionSet struct {
 
 	// These indexes have the keys of getFirmKey. The value in queues is queuePosition.need, and in deadlines 0 if the instruction is queued.
 	queues, deadlines, parties, endedPosts orderedIndex
-	// unapproved has each instruction that isReviewable, under each firm that isApprover.
+	// cycleQueues replaces queues for the cycles if hasCycleQueues, which holds from types.Protocol5 on. Its keys have the house in place
+	// of the account's owner, so that the closing step never visits a cycle at the cost of a member.
+	cycleQueues    orderedIndex
+	hasCycleQueues bool
+	// unapproved has each instruction that isReviewable, under each firm that has approved it.
 	unapproved orderedIndex
 	// lookups has a hash for each reference, for the id, and for what another post is compared with.
 	lookups orderedIndex
@@ -66,11 +70,6 @@ func (k indexKey) getFirm() types.FirmID { return types.FirmID(k.high >> sequenc
 func (k indexKey) getValue() uint64 { return k.high<<(64-sequenceBits) | k.low>>sequenceBits }
 
 func (k indexKey) getSequence() uint64 { return k.low & sequenceMask }
-
-func (i *Instruction) getQueueKey() indexKey {
-	leg := &i.Legs[i.queue.leg]
-	return getFirmKey(leg.DebitFirm, uint64(leg.Debit), i.sequence)
-}
 
 // lookupSeed keeps a firm from choosing colliding hashes. No result depends on it, because each lookup compares the instruction.
 var lookupSeed = maphash.MakeSeed()
@@ -242,12 +241,12 @@ func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
 		s.updateEntry(&s.deadlines, getFirmKey(expiryFirm, uint64(instruction.GetEffectiveDeadline()), sequence), uint64(toInteger(!instruction.queue.isQueued)), sign)
 	}
 	if firm.openLegCount += sign * len(instruction.Legs); instruction.queue.isQueued {
-		s.updateEntry(&s.queues, instruction.getQueueKey(), instruction.queue.need, sign)
+		s.updateQueueEntry(instruction, sign)
 	}
 	if instruction.isReviewable() {
-		for _, party := range instruction.appendParties(make([]types.FirmID, 0, 8)) {
-			if instruction.isApprover(party) {
-				s.updateEntry(&s.unapproved, getFirmKey(party, 0, sequence), 0, sign)
+		for index, signer := range instruction.Approvals {
+			if !slices.ContainsFunc(instruction.Approvals[:index], func(earlier types.Signer) bool { return earlier.Firm == signer.Firm }) {
+				s.updateEntry(&s.unapproved, getFirmKey(signer.Firm, 0, sequence), 0, sign)
 			}
 		}
 	}
@@ -263,15 +262,6 @@ func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
 	}
 }
 
-// moveInQueues gives the queued instruction another position.
-func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePosition) {
-	moved := instruction.clone()
-	moved.queue = position
-	s.queues.deleteKey(s.editor, instruction.getQueueKey())
-	s.queues.setValue(s.editor, moved.getQueueKey(), position.need)
-	s.table.setInstruction(s.editor, moved.sequence, moved)
-}
-
 // evictEndedPosts removes the posts of firm that ended first, until the limits hold.
 func (s *InstructionSet) evictEndedPosts(firm types.FirmID) {
 	for s.firms[firm].endedCount > MaxFirmEndedPosts || s.firms[firm].endedLegCount > maxFirmEndedLegs {
@@ -283,24 +273,6 @@ func (s *InstructionSet) evictEndedPosts(firm types.FirmID) {
 // getReserved returns the amount that open instructions hold in the account with id.
 func getReserved(reservations orderedIndex, id types.AccountID) types.Amount {
 	return types.Amount(reservations.getValue(indexKey{high: uint64(id)}))
-}
-
-// findQueued returns the sequence number of the oldest instruction in the queue of account whose need is at most maxNeed, or 0.
-func (s *InstructionSet) findQueued(account *accountRecord, maxNeed uint64) uint64 {
-	entry, isFound := s.queues.findEntry(getFirmKey(account.firm, uint64(account.id), 0), maxNeed)
-	if !isFound || entry.key.getFirm() != account.firm || entry.key.getValue() != uint64(account.id) {
-		return 0
-	}
-	return entry.key.getSequence()
-}
-
-// listQueueAccounts returns the accounts at which an instruction is queued.
-func (s *InstructionSet) listQueueAccounts() (ids []types.AccountID) {
-	for entry, isFound := s.queues.findEntry(indexKey{}, math.MaxUint64); isFound && entry.key.getSequence() < sequenceMask; {
-		ids = append(ids, types.AccountID(entry.key.getValue()))
-		entry, isFound = s.queues.findEntry(indexKey{entry.key.high, entry.key.low | sequenceMask}, math.MaxUint64)
-	}
-	return ids
 }
 
 // getIndexedFirms iterates in order over the firms that have an entry in the index. That may change between the steps.

@@ -78,7 +78,7 @@ func ReadSnapshot(reader io.Reader, replayHeight types.Height) (*Ledger, error) 
 		return nil, err
 	}
 	if content.instructions = new(InstructionSet); content.directory.Protocol >= types.Protocol4 {
-		if content.instructions, err = readInstructionSet(reader, len(content.directory.Firms)); err != nil {
+		if content.instructions, err = readInstructionSet(reader, content.directory); err != nil {
 			return nil, err
 		}
 	}

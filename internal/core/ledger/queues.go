@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// getQueueEntry returns the index that has the queued instruction, and its key there.
+func (s *InstructionSet) getQueueEntry(instruction *Instruction) (*orderedIndex, indexKey) {
+	leg := &instruction.Legs[instruction.queue.leg]
+	if s.hasCycleQueues && instruction.Kind == CycleInstruction {
+		return &s.cycleQueues, getFirmKey(instruction.Firm, uint64(leg.Debit), instruction.sequence)
+	}
+	return &s.queues, getFirmKey(leg.DebitFirm, uint64(leg.Debit), instruction.sequence)
+}
+
+// updateQueueEntry adds the queued instruction to its queue if sign is 1, and removes it if sign is -1.
+func (s *InstructionSet) updateQueueEntry(instruction *Instruction, sign int) {
+	index, key := s.getQueueEntry(instruction)
+	s.updateEntry(index, key, instruction.queue.need, sign)
+}
+
+// separateCycleQueues moves the queued cycles to cycleQueues, before the first block of types.Protocol5.
+func (s *InstructionSet) separateCycleQueues() {
+	var cycles []*Instruction
+	for instruction := range s.GetOpenInstructions() {
+		if instruction.Kind == CycleInstruction && instruction.queue.isQueued {
+			s.updateQueueEntry(instruction, -1)
+			cycles = append(cycles, instruction)
+		}
+	}
+	s.hasCycleQueues = true
+	for _, cycle := range cycles {
+		s.updateQueueEntry(cycle, 1)
+	}
+}
+
+// moveInQueues gives the queued instruction another position.
+func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePosition) {
+	moved := instruction.clone()
+	moved.queue = position
+	s.updateQueueEntry(instruction, -1)
+	s.updateQueueEntry(moved, 1)
+	s.table.setInstruction(s.editor, moved.sequence, moved)
+}
+
+func findQueueHead(index orderedIndex, firm types.FirmID, account types.AccountID, maxNeed uint64) uint64 {
+	entry, isFound := index.findEntry(getFirmKey(firm, uint64(account), 0), maxNeed)
+	if !isFound || entry.key.getFirm() != firm || entry.key.getValue() != uint64(account) {
+		return 0
+	}
+	return entry.key.getSequence()
+}
+
+// findQueued returns the sequence number of the oldest instruction in the queues of account whose need is at most maxNeed, or 0.
+// isHouseIncluded may be nil. It is called for each house that has such a cycle in cycleQueues.
+func (s *InstructionSet) findQueued(account *accountRecord, maxNeed uint64, isHouseIncluded func(types.FirmID) bool) uint64 {
+	oldest := findQueueHead(s.queues, account.firm, account.id, maxNeed)
+	for house := range getIndexedFirms(&s.cycleQueues) {
+		sequence := findQueueHead(s.cycleQueues, house, account.id, maxNeed)
+		if sequence != 0 && (isHouseIncluded == nil || isHouseIncluded(house)) && (oldest == 0 || sequence < oldest) {
+			oldest = sequence
+		}
+	}
+	return oldest
+}
+
+// listQueueAccounts returns the accounts at which an instruction is queued. It can repeat one.
+func (s *InstructionSet) listQueueAccounts() (ids []types.AccountID) {
+	for _, index := range []orderedIndex{s.queues, s.cycleQueues} {
+		for entry, isFound := index.findEntry(indexKey{}, math.MaxUint64); isFound && entry.key.getSequence() < sequenceMask; {
+			ids = append(ids, types.AccountID(entry.key.getValue()))
+			entry, isFound = index.findEntry(indexKey{entry.key.high, entry.key.low | sequenceMask}, math.MaxUint64)
+		}
+	}
+	return ids
+}
