@@ -1,63 +1,11 @@
 #!/usr/bin/env bash
-# Takes a loaded devnet of release 0.4.0 to protocol 4 by the steps in docs/runbooks.md, with the real binaries, and
+# Takes a loaded devnet of release 0.4.0 to protocols 4 and 5 by the steps in docs/runbooks.md, with the real binaries, and
 # runs programs from the docs of that release against the result. Needs Node.js and the git history.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly RELEASE_COMMIT=026b7b8 MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
-[[ $(git rev-parse --is-shallow-repository 2>/dev/null) != true ]] || git fetch --quiet --unshallow || true
-if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
-  echo "The upgrade from 0.4.0 was NOT tested, because the git history lacks that release's commit $RELEASE_COMMIT." \
-    "Use a full clone, or run: git fetch --unshallow" >&2
-  exit 1
-fi
-
-work=$(mktemp -d)
-old_source=$work/source devnet=$work/devnet old=$work/old/zuvaro new=$work/new/zuvaro
-genesis=$devnet/genesis.json
-
-clean_up() {
-  local exit_status=$?
-  touch "$work/stop-load"
-  [[ -z ${follower_pid:-} ]] || kill "$follower_pid" 2>/dev/null || true
-  "$new" devnet down --dir "$devnet" >/dev/null 2>&1 || true
-  wait
-  cd /
-  if ((exit_status == 0)); then rm -rf "$work"; else echo "FAILED; the files are in $work" >&2; fi
-}
-trap clean_up EXIT
-
-fail_check() {
-  echo "$*" >&2
-  exit 1
-}
-
-# has_output PATTERN COMMAND... matches the command's output, whatever its exit status.
-has_output() {
-  output=$("${@:2}" 2>&1) || true
-  grep -Eq -- "$1" <<<"$output"
-}
-
-expect_output() { has_output "$@" || fail_check "expected $1 from ${*:2}, got: $output"; }
-
-wait_for_output() {
-  local deadline=$((SECONDS + 90))
-  until has_output "$@"; do
-    ((SECONDS < deadline)) || fail_check "timeout while waiting for $1 from ${*:2}, got: $output"
-    sleep 0.2
-  done
-}
-
-# run_online BINARY ARGUMENT... runs a command against the devnet.
-run_online() { "$@" --devnet "$devnet"; }
-
-get_height() { { "$new" devnet status --dir "$devnet" || true; } 2>/dev/null | awk -v name="$1" '$1 == name { print $6 + 0 }'; }
-compare_height() { (($(get_height "$1") + 0 >= $2)) && echo reached; }
-wait_for_height() { wait_for_output reached compare_height "$@"; }
-
-get_positions() { cut -d, -f1-4 "$1"; }
-get_operator_url() { echo "http://$(sed -n '/^\[metrics\]/,$ s/^listen_address = .\(.*\).$/\1/p' "$devnet/nodes/$1/config.toml" | head -n 1)"; }
-fetch_text() { node -e 'fetch(process.argv[1]).then(async (response) => console.log(response.status, await response.text()))' "$1"; }
+readonly RELEASE_NAME=0.4.0 RELEASE_COMMIT=026b7b8 MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
+source .ci/upgrade-helpers.bash
 
 # pay_from_nodejs VALIDATOR_INDEX REFERENCE pays 1.00 for that validator's firm with the example of 0.4.0.
 pay_from_nodejs() {
@@ -76,25 +24,7 @@ run_load() {
   done
 }
 
-get_status() { "$new" status --home "$devnet/nodes/$1"; }
-wait_until_ready() { wait_for_output "^200" fetch_text "$(get_operator_url "$1")/readyz"; }
-replace_binary() { "$new" devnet restart --dir "$devnet" "$@"; }
-
 start_supervised() { replace_binary --previous-binary "$old" "$@"; }
-check_node() { "$new" node check --home "$devnet/nodes/$1"; }
-read_log() { cat "$devnet/nodes/$1/node.log"; }
-
-# vote_for_stop UPGRADE HEIGHT
-vote_for_stop() {
-  "$old" governance propose --genesis "$genesis" --title "$1" --out "$1.json" --stop-for-upgrade "$1=$2" >/dev/null
-  for firm in firm00 firm01 firm02 firm03; do
-    "$old" governance sign "$1.json" --firm "$firm" --key "$devnet/keys/$firm.key" >/dev/null
-  done
-  run_online "$old" governance submit "$1.json" --firm firm00 >/dev/null
-}
-
-# write_payments FILE ROW... writes a payment file.
-write_payments() { printf '%s\n' debit_account,credit_account,amount,asset,reference "${@:2}" >"$1"; }
 
 # post_group BINARY REFERENCE posts a group in which firm00 pays 5.00 and firm01 pays 3.00.
 post_group() { run_online "$1" group post 101:201:5.00:USD 201:101:3.00:USD --deadline "$group_deadline" --reference "$2" --firm firm00; }
@@ -128,7 +58,7 @@ cd "$work"
 
 echo "== 2. Give a 0.4.0 chain history, an archive that it prunes against, receipts and posted groups"
 printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 v003,firm03,10 v004,firm04,3 v005,firm05,2 v006,firm06,1 >validators.csv
-"$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 120 \
+"$old" devnet up --dir "$devnet" ${BASE_PORT:+--base-port "$BASE_PORT"} --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 120 \
   --set consensus.snapshot_interval=10 --set index.statements=true --set archive.location=archive --set archive.segment_heights=10 \
   --parameter evidence_max_age_heights=150 --parameter evidence_max_age_ms=2000 --set storage.log_segment_bytes=16384 \
   --set archive.retain_heights=20 --set archive.snapshot_interval_heights=20 --set 'completed_upgrades=["protocol-4"]' >/dev/null
@@ -143,7 +73,7 @@ run_online "$old" group approve "$(post_group "$old" Trade-2 | get_group_id)" --
 echo "== 3. The check finds the entry in completed_upgrades, with which 0.4.0 passes a first stop in protocol 3"
 expect_output 'PROBLEM: completed_upgrades has "protocol-4"' check_node v000
 passed_height=$(($(get_height v001) + 60))
-vote_for_stop protocol-4 "$passed_height"
+vote_for_stop "$old" protocol-4 "$passed_height"
 wait_for_height v000 $((passed_height + 3))
 for name in v000 v001 v002 v003 v004 v005; do
   wait_for_height "$name" $((passed_height + 1))
@@ -169,7 +99,6 @@ expect_output "installed a snapshot" sed '/changing to the previous release/q' f
 
 echo "== 5. Add evidence, and vote under load. Nodes of 0.4.0 reach the stop from upgraded peers alone, and the chain waits for a quorum"
 last_payment_height=$(tail -n +2 first.csv | cut -d, -f3 | sort -n | tail -n 1)
-compare_pruned_height() { fetch_text "$(get_operator_url "$1")/metrics" | awk -v height="$2" '$1 == "zuvaro_pruned_height" && $2 >= height { print "reached" }'; }
 for name in v000 v001 v002 v003; do wait_for_output reached compare_pruned_height "$name" "$last_payment_height"; done
 printf '%s\n' reference,trade_id,counterparty,debit_account,credit_account,amount,asset SELL-1,FX-1,firm02,201,301,1.00,USD '' >trades.csv
 post_trade() { run_online "$new" trade post trades.csv --firm firm01 --deadline "$group_deadline"; }
@@ -182,7 +111,7 @@ wait_for_output "ALARM: Committed evidence names this validator" read_log v006
 run_load &
 load_pid=$!
 stop_height=$(($(get_height v001) + 100))
-vote_for_stop protocol-4-again "$stop_height"
+vote_for_stop "$old" protocol-4-again "$stop_height"
 write_payments absent.csv 601,401,2.00,USD,000456
 run_online "$new" transfer submit absent.csv --out absent-first.csv >/dev/null
 sed 's/INV-/late-/; s/FX-77-/late-/; s/000123/Late/' payments.csv >late.csv # Its references stay in the window across the stop.
@@ -276,7 +205,11 @@ expect_output "is paid: true" program/pay
 wait_for_output '"is_repeat":true' pay_from_nodejs 4 via-v004
 expect_output '"verdict": "valid"' "$new" verify --genesis "$genesis" nodejs.json --json
 
-echo "== 9. The archives verify across the upgrade"
+echo "== 9. A further vote starts protocol 5 without a restart, and the archives verify across both upgrades"
+stop_height=$(($(get_height v000) + 40))
+vote_for_stop "$new" protocol-5 "$stop_height"
+wait_for_output "in protocol 5" check_node v000
+expect_repeats late.csv late-first.csv
 for name in v000 v005; do
   wait_for_output "^valid: heights 1 to" "$new" archive verify --genesis "$genesis" "$devnet/nodes/$name/archive" --to-height $((stop_height + 20))
 done

@@ -1,5 +1,5 @@
-// This program prints two conflicting prevotes of one validator of a running devnet. .ci/upgrade.sh builds it
-// inside the source tree of release 0.4.0.
+// This program prints two conflicting prevotes of one validator of a running devnet. The upgrade checks in .ci build it
+// inside the source tree of an earlier release.
 package main
 
 import (
