@@ -40,6 +40,7 @@ post_side() {
   run_as "$1" trade post side.csv --deadline "$deadline"
 }
 
+grant_again() { run_online "$new" mandate grant "$1" --house firm06 --daily-cap 100.00 --expiry "$deadline" --firm firm04 --reference "AGAIN-$1"; }
 expect_balance() { wait_for_output "\"balance\": \"$2\"" run_online "$old" account get "$1" --json; }
 
 echo "== 1. Build both releases"
@@ -86,6 +87,8 @@ for name in v000 v001; do
   wait_until_ready "$name"
 done
 PATH=$work/old:$PATH bash "$old_source/examples/settlement-day/run.sh" "$devnet" >settlement-day.log 2>&1 || fail_check "the settlement day failed: $(tail settlement-day.log)"
+expect_output 'would revive a stopped cycle: "CYCLE-513"' grant_again 513
+for account in 511 512; do grant_again "$account" >/dev/null; done
 check_pause "during the rolling replacement"
 
 echo "== 4. The other half follows the advice of 0.5.0 at the stop. The chain passes it in protocol 4"
@@ -126,8 +129,8 @@ echo "== 7. What was open ends by the new rules. Nothing is lost, and nothing is
 expect_balance 603 1000019.00
 expect_output "already_exists" run_as firm05 instruction post 511:601:11.00:USD --deadline "$deadline" --reference MIRROR-1
 reviewed_id=$(run_as firm05 trade alleged | sed -n 's/.*, id //p')
-run_online "$new" trade affirm "NO-1=$reviewed_id" --counterparty firm04 --firm firm05 --follow >/dev/null
-run_as firm04 mandate grant 513 --house firm06 --daily-cap 100.00 --expiry "$deadline" --reference GRANT-AGAIN >/dev/null
+run_online timeout 60 "$new" trade affirm "NO-1=$reviewed_id" --counterparty firm04 --firm firm05 --follow >/dev/null
+grant_again 513 >/dev/null
 write_payments funding.csv 501,510,20.00,USD,FUNDING-1 501,511,20.00,USD,FUNDING-2 501,512,20.00,USD,FUNDING-3 501,513,20.00,USD,FUNDING-4
 run_online "$old" transfer submit funding.csv --receipts receipts >/dev/null
 expect_balance 601 1000031.00

@@ -46,9 +46,7 @@ type Mandate struct {
 
 // ListMandates returns the mandates that firm has granted, and those that it holds as a clearing house.
 func (c *Client) ListMandates(ctx context.Context, firm string) ([]Mandate, error) {
-	response, err := readAuthorizedState(ctx, c, firm, 0, func(ctx context.Context, n *node) (*zuvarov1.ListMandatesResponse, error) {
-		return callAuthorized(ctx, c, n, n.Ledger.ListMandates, &zuvarov1.ListMandatesRequest{Firm: firm})
-	})
+	response, err := c.readMandates(ctx, firm)
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,9 @@ func (c *Client) ExecuteActions(ctx context.Context, firm string, requests []Act
 		if err == nil {
 			entries[index], err = c.newActionEntry(request.Reference, payload, []types.Signer{signer}, c.firms[firm].PrivateKey)
 		}
+		if grant, isGrant := request.Action.(*action.GrantMandate); err == nil && isGrant {
+			err = c.checkGrant(ctx, firm, request.Reference, grant)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("action with reference %.80q: %w", request.Reference, err)
 		}

@@ -10,4 +10,4 @@
 
 **Cost.** One more index entry for such a side.
 
-**Test.** `TestSidesMatchAcrossStrokesAndLigatures`, `TestLookalikeSidesFromBeforeTheUpgradeCanBeAffirmed`.
+**Test.** `TestSidesMatchAcrossStrokesAndLigatures`, `TestLookalikeSidesFromBeforeTheUpgradeCanBeAffirmed`, and `.ci/upgrade-protocol-5.sh`, in which the unfixed `trade affirm --follow` waited for ever.

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // ListMandates implements zuvarov1connect.LedgerServiceHandler.
@@ -20,6 +21,7 @@ func (s *service) ListMandates(ctx context.Context, request *connect.Request[zuv
 		return nil, err
 	}
 	response, now := &zuvarov1.ListMandatesResponse{Height: uint64(view.GetHeight() - 1)}, view.Context.ParentTime
+	response.ExcludesOpenCycles = view.Protocol >= types.Protocol5
 	for firmIndex := range directory.Firms {
 		firm := &directory.Firms[firmIndex]
 		for index := range firm.Mandates {

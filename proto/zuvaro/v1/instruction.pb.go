@@ -966,9 +966,11 @@ type ListMandatesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// Those that firm has granted, and those that it holds as a house.
-	Mandates      []*Mandate `protobuf:"bytes,2,rep,name=mandates,proto3" json:"mandates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mandates []*Mandate `protobuf:"bytes,2,rep,name=mandates,proto3" json:"mandates,omitempty"`
+	// A new mandate covers no cycle that is already open, as from protocol 5 on.
+	ExcludesOpenCycles bool `protobuf:"varint,3,opt,name=excludes_open_cycles,json=excludesOpenCycles,proto3" json:"excludes_open_cycles,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListMandatesResponse) Reset() {
@@ -1013,6 +1015,13 @@ func (x *ListMandatesResponse) GetMandates() []*Mandate {
 		return x.Mandates
 	}
 	return nil
+}
+
+func (x *ListMandatesResponse) GetExcludesOpenCycles() bool {
+	if x != nil {
+		return x.ExcludesOpenCycles
+	}
+	return false
 }
 
 var File_zuvaro_v1_instruction_proto protoreflect.FileDescriptor
@@ -1111,10 +1120,11 @@ const file_zuvaro_v1_instruction_proto_rawDesc = "" +
 	"\texpiry_ms\x18\n" +
 	" \x01(\x03R\bexpiryMs\")\n" +
 	"\x13ListMandatesRequest\x12\x12\n" +
-	"\x04firm\x18\x01 \x01(\tR\x04firm\"^\n" +
+	"\x04firm\x18\x01 \x01(\tR\x04firm\"\x90\x01\n" +
 	"\x14ListMandatesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\bmandates\x18\x02 \x03(\v2\x12.zuvaro.v1.MandateR\bmandatesBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
+	"\bmandates\x18\x02 \x03(\v2\x12.zuvaro.v1.MandateR\bmandates\x120\n" +
+	"\x14excludes_open_cycles\x18\x03 \x01(\bR\x12excludesOpenCyclesBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
 
 var (
 	file_zuvaro_v1_instruction_proto_rawDescOnce sync.Once
