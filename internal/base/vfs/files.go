@@ -78,6 +78,11 @@ func RemoveIfExists(fileSystem FS, path string) error {
 	return nil
 }
 
+// WriteAndSync creates the file at path, and syncs its content as WriteAtomically does. After an error, the file can hold a part.
+func WriteAndSync(fileSystem FS, path string, writeContent func(io.Writer) error) error {
+	return writeAndSync(fileSystem, path, writeContent, ChunkBytes, func() error { return nil })
+}
+
 func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error, chunkBytes int64, afterChunk func() error) error {
 	file, err := fileSystem.Create(path)
 	if err != nil {

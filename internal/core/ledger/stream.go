@@ -34,10 +34,14 @@ func DecodeSection[T any](reader io.Reader, read func(*codec.Reader) T) (T, erro
 	return codec.Decode(data, read)
 }
 
-// readSection reads one section. Its memory grows with the bytes that really arrive.
+// readSection reads one section. Its memory grows with the bytes that really arrive. A decompressor supplies any
+// number of those, so its caller passes an *io.LimitedReader, whose limit is checked before any allocation.
 func readSection(reader io.Reader) ([]byte, error) {
 	const initialSize = 1 << 20
 	length, err := readLength(reader)
+	if limited, isLimited := reader.(*io.LimitedReader); isLimited && err == nil && int64(length) > limited.N {
+		return nil, fmt.Errorf("%w: a section has %d bytes, and at most %d can follow", types.ErrMalformed, length, limited.N)
+	}
 	var data []byte
 	for err == nil && len(data) < length {
 		grown := make([]byte, min(length, max(8*len(data), initialSize)))

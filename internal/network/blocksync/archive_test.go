@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // stallingLoop never completes background work that has set isStalled.
@@ -68,7 +70,7 @@ func TestBlockIsFetchedWithoutBeingStored(t *testing.T) {
 	cluster.requireNoError(client.store.Prune(5))
 	var fetched *store.Committed
 	client.config.Loop.Post(func() {
-		client.backfill.startFetch(3, nil, func(committed *store.Committed, _ error) { fetched = committed })
+		client.backfill.startFetch(3, func(committed *store.Committed, _ error) { fetched = committed })
 	})
 	cluster.waitUntil(time.Second, "the fetch", func() bool { return fetched != nil })
 	if fetched.Header != cluster.history[2].Header || fetched.Confirm == nil || client.store.GetRanges().Contains(3) {
@@ -113,4 +115,19 @@ func TestOwnSilentArchiveDoesNotDelayBackfillFromPeers(t *testing.T) {
 	if node.requireCompleteHistory(); readCount != 1 {
 		t.Fatalf("the archive got %d reads, expected 1", readCount)
 	}
+}
+
+func TestArchiveReportReachesTheHandlerOfItsRecipient(t *testing.T) {
+	cluster := newTestCluster(t, 1, 3, 10)
+	nodes := cluster.startNodes(3)
+	var reports []uint64
+	nodes[0].SetArchiveReportHandler(func(sender transport.PeerID, encodedObject uint64) {
+		if sender == nodes[1].config.Self {
+			reports = append(reports, encodedObject)
+		}
+	})
+	cluster.RunUntil(time.Second, func() bool { return false })
+	nodes[1].SendArchiveReport(nodes[2].config.Self, 1)
+	nodes[1].SendArchiveReport(nodes[0].config.Self, types.MaxExactInteger)
+	cluster.waitUntil(time.Minute, "the report", func() bool { return slices.Equal(reports, []uint64{types.MaxExactInteger}) })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -13,19 +12,10 @@ import (
 // that the peer sends; the caller must authenticate the results and, without a confirm certificate, the next context.
 // It blocks, so the loop must not call it.
 func (s *Syncer) FetchBlock(ctx context.Context, height types.Height) (*store.Committed, error) {
-	return s.fetchBlock(ctx, height, nil)
-}
-
-// FetchBlockFrom is FetchBlock from one given peer.
-func (s *Syncer) FetchBlockFrom(ctx context.Context, height types.Height, source transport.PeerID) (*store.Committed, error) {
-	return s.fetchBlock(ctx, height, func(candidate *peer) bool { return candidate.id == source })
-}
-
-func (s *Syncer) fetchBlock(ctx context.Context, height types.Height, isEligible func(*peer) bool) (*store.Committed, error) {
 	var fetched *store.Committed
 	result := make(chan error, 1)
 	s.config.Loop.Post(func() {
-		s.backfill.startFetch(height, isEligible, func(committed *store.Committed, err error) {
+		s.backfill.startFetch(height, func(committed *store.Committed, err error) {
 			fetched = committed
 			result <- err
 		})
@@ -38,7 +28,7 @@ func (s *Syncer) fetchBlock(ctx context.Context, height types.Height, isEligible
 	}
 }
 
-func (b *backfill) startFetch(height types.Height, isEligible func(*peer) bool, done func(*store.Committed, error)) {
+func (b *backfill) startFetch(height types.Height, done func(*store.Committed, error)) {
 	var fetched *store.Committed
 	finish := func(_ *download, err error) {
 		if err == nil {
@@ -52,7 +42,7 @@ func (b *backfill) startFetch(height types.Height, isEligible func(*peer) bool, 
 		return
 	}
 	b.fetcher.startRequest(&backgroundRequest{
-		key: objectKey{kind: blockObject, index: uint64(height)}, maxBytes: largestBlockObjectBytes, isEligible: isEligible, done: finish,
+		key: objectKey{kind: blockObject, index: uint64(height)}, maxBytes: largestBlockObjectBytes, done: finish,
 		verify: func(chunks [][]byte) (err error) {
 			fetched, err = b.local.verifyOldBlock(chunks, height)
 			return err

@@ -68,6 +68,9 @@ const (
 	inventoryObject
 	// shardObject is the bytes of a reference log from the offset that is its index up to end.
 	shardObject
+	// archiveReportObject has no bytes. Its request names a damaged object of the firm's archive, which its index encodes. A node
+	// that does not know the kind answers that the object is unavailable.
+	archiveReportObject
 )
 
 type objectKey struct {

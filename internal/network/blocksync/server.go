@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -33,9 +34,10 @@ type server struct {
 	history     *historySync
 	leases      snapshotLeases
 	subscribers subscriberList
-	// referenceLogs may be nil.
-	referenceLogs ReferenceLogs
-	totalBudget   ratelimit.Bucket
+	// referenceLogs and onArchiveReport may be nil.
+	referenceLogs   ReferenceLogs
+	onArchiveReport func(sender transport.PeerID, encodedObject uint64)
+	totalBudget     ratelimit.Bucket
 	// backgroundBudget is also spent by other requests, so that background ones get only the remainder.
 	backgroundBudget ratelimit.Bucket
 	// catchUpBudget is spent by snapshots and by the blocks that are not among the latest.
@@ -91,6 +93,12 @@ type requestQueue struct {
 }
 
 func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
+	if request.key.kind == archiveReportObject {
+		if s.onArchiveReport != nil && s.peers.admitMessage(client) {
+			s.onArchiveReport(client.id, request.key.index)
+		}
+		return
+	}
 	queue := &client.requestQueue
 	if s.needsArchive(request.key) {
 		queue = &client.archiveQueue
@@ -247,7 +255,7 @@ func (s *server) encodeObject(key objectKey) []byte {
 		if s.referenceLogs != nil {
 			return encodeShard(s.referenceLogs, key)
 		}
-	case snapshotObject:
+	case snapshotObject, archiveReportObject:
 	}
 	return nil
 }

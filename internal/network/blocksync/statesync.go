@@ -21,8 +21,11 @@ const (
 	// maxBlockFailures failed downloads of the next block make any newer snapshot acceptable: the
 	// peers may have pruned the block.
 	maxBlockFailures = 4
-	// maxCatchUpSuspension bounds the delay that a slow source of a snapshot causes to catch-up.
-	maxCatchUpSuspension = 10 * time.Second
+	// maxCatchUpSuspension bounds the delay that a slow source of a snapshot causes to catch-up. A quorum may be waiting for this
+	// node, and commits must resume within 5 s.
+	maxCatchUpSuspension = 2 * time.Second
+	// maxFirstSnapshotWait is that bound for a node without a block, which would replay the whole chain.
+	maxFirstSnapshotWait = 10 * time.Second
 	// proofRetryInterval separates the requests for a history proof to a peer that gave none.
 	proofRetryInterval = 2 * time.Second
 )
@@ -67,7 +70,7 @@ func (s *stateSync) isWaitingForFirstSnapshot() bool {
 	hasOffer := s.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.config.StateSyncLag })
 	// Until the epoch proofs have given a target, there is no block to wait with.
 	if hasOffer && s.firstWaitEndTime == 0 && s.local.getTarget() > 0 {
-		s.firstWaitEndTime = now + maxCatchUpSuspension
+		s.firstWaitEndTime = now + maxFirstSnapshotWait
 	}
 	return hasOffer && !s.hasFailed && now < s.firstWaitEndTime
 }

@@ -116,3 +116,12 @@ func TestPeersCannotKeepTheOfferOldForEver(t *testing.T) {
 		t.Fatalf("snapshot %d is offered, expected %d, or another than the oldest was closed", offered, latest)
 	}
 }
+
+func TestSnapshotThatNeverArrivesLeavesTimeToResumeCommits(t *testing.T) {
+	const resumeTimeout = 5 * time.Second
+	cluster := startSnapshotCluster(t, 1, 10)
+	node := cluster.startNode(3, nil)
+	cluster.requireNoError(node.applyBlock(cluster.history[0].Block, cluster.history[0].Certificate))
+	node.stateSync.beginStateSync()
+	cluster.waitUntil(resumeTimeout-time.Second, "catch-up beside a download that never ends", node.isAtTip)
+}

@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -27,18 +30,20 @@ func (n *node) openArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.archiveSource = archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
-		Source: n.archiveSource, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: n.home.Directory,
+		Source:     archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}},
+		FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: n.home.Directory,
 		Settings: settings.Archive, NodeName: settings.Name, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,
-		FetchFromWriter: n.fetchFromArchiveWriter, SyncDerivedData: n.syncDerivedData,
+		ReportToWriter: n.reportToArchiveWriter, SyncDerivedData: n.syncDerivedData, IsSuspended: func() bool { return n.getOldProtocol() != 0 },
 		FetchBlock: n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit,
 		Scrub: archive.ScrubSchedule{
 			BytesPerSecond: settings.Storage.ScrubBytesPerSecond, MaxPassBytes: maxArchiveScrubBytes, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval,
 		},
 	})
+	n.archiveSource = n.archiver.Source // Its failed reads start a repair.
+	n.replica.Syncer.SetArchiveReportHandler(n.handleArchiveReport)
 	n.logger.Info("using an archive", "location", settings.Archive.Location,
 		"is_writer", settings.Archive.IsWrittenBy(settings.Name), "retain_heights", settings.Archive.GetRetainHeights())
 	n.replica.Store.SetArchive(n.archiver.NewReader(ctx))
@@ -63,13 +68,47 @@ func (n *node) syncDerivedData(ctx context.Context, lastHeight types.Height) (is
 	return err == nil, err
 }
 
-// fetchFromArchiveWriter does nothing unless the writer is a validator of the current set.
-func (n *node) fetchFromArchiveWriter(ctx context.Context, height types.Height) {
+// reportToArchiveWriter names a damaged object to the writer. A writer that is no validator has an unknown key and links only to validators,
+// so the report then goes from a validator to its firm's followers, and from a follower to its firm's validators.
+func (n *node) reportToArchiveWriter(encodedObject uint64) {
 	for _, validator := range n.replica.State.GetView().Validators.GetValidators() {
 		if validator.Name == n.home.Config.Archive.Writer {
-			_, _ = n.replica.Syncer.FetchBlockFrom(ctx, height, validator.NodeKey) // Only the writer's read matters.
+			n.replica.Syncer.SendArchiveReport(validator.NodeKey, encodedObject)
+			return
 		}
 	}
+	for _, peer := range n.network.GetConnectedPeers() {
+		if n.isValidatorKey(peer) != n.isValidatorKey(n.home.NodeKey.GetPublicKey()) && n.isOfOwnFirm(peer) {
+			n.replica.Syncer.SendArchiveReport(peer, encodedObject)
+		}
+	}
+}
+
+// handleArchiveReport relays only from a follower of the firm through a validator, so a report cannot circulate.
+func (n *node) handleArchiveReport(sender transport.PeerID, encodedObject uint64) {
+	if settings := &n.home.Config; settings.Archive.IsWrittenBy(settings.Name) {
+		n.archiver.HandleDamageReport(sender, encodedObject)
+	} else if n.isValidatorKey(n.home.NodeKey.GetPublicKey()) && !n.isValidatorKey(sender) && n.isOfOwnFirm(sender) {
+		n.reportToArchiveWriter(encodedObject)
+	}
+}
+
+func (n *node) isValidatorKey(key transport.PeerID) bool {
+	_, isValidator := n.replica.State.GetView().Validators.FindNodeKey(key)
+	return isValidator
+}
+
+// isOfOwnFirm reports whether one firm runs this node and the validator or follower with key.
+func (n *node) isOfOwnFirm(key transport.PeerID) bool {
+	validators := n.replica.State.GetView().Validators
+	listFirms := func(key transport.PeerID) []string {
+		if index, isValidator := validators.FindNodeKey(key); isValidator {
+			return []string{validators.GetValidator(index).Firm}
+		}
+		return strings.Split(n.getFollowerGroup(key), ",")
+	}
+	ownFirms := listFirms(n.home.NodeKey.GetPublicKey())
+	return slices.ContainsFunc(listFirms(key), func(firm string) bool { return firm != "" && slices.Contains(ownFirms, firm) })
 }
 
 // runArchiver returns when ctx ends, or at once without an archive.

@@ -52,8 +52,8 @@ type ArchiverConfig struct {
 	RequestConfirm func(types.Height)
 	// FetchBlock, which may be nil, downloads a height from one peer, which it selects anew for each call.
 	FetchBlock func(context.Context, types.Height) (*store.Committed, error)
-	// FetchFromWriter, which may be nil, requests a height from the writer, whose failed read of it starts a repair.
-	FetchFromWriter func(context.Context, types.Height)
+	// ReportToWriter, which may be nil, passes its argument to the writer's HandleDamageReport. It must not block.
+	ReportToWriter func(encodedObject uint64)
 	// FindBlockHash, which may be nil, identifies the node's block of a height that Store does not know, or returns the zero hash.
 	FindBlockHash func(types.Height) types.Hash
 	// OnForeignCommit, which may be nil, receives an archived commit that is not on the node's branch.
@@ -61,6 +61,9 @@ type ArchiverConfig struct {
 	// SyncDerivedData, which may be nil, makes durable what the node has derived from the blocks up to a height, before they
 	// are pruned. While it returns false, they stay.
 	SyncDerivedData func(context.Context, types.Height) (isSynced bool, err error)
+	// IsSuspended, which may be nil, reports that release 0.4.0 may run next on this archive. It takes newer segments for damage, so
+	// the node then neither writes nor prunes.
+	IsSuspended func() bool
 	// ReferenceLogs, which may be nil, supplies the shards that the writer archives.
 	ReferenceLogs ReferenceLogs
 	Scrub         ScrubSchedule
@@ -99,11 +102,14 @@ type Archiver struct {
 	unreadableSnapshots map[types.Height]bool
 	// shardCounts has the number of archived shards of each log, once that is known.
 	shardCounts map[referencelog.ID]int64
+	// unindexedShardCounts has that number for the archived logs that the node did not hold at the start of the scrub's pass.
+	unindexedShardCounts map[referencelog.ID]int64
 
+	reports  reportQueue
 	problems segmentProblems
 	// savedProblems is the content of the file damageFileName.
 	savedProblems string
-	// isListed says that problems has every pruned segment that was missing after the start, or after the last outage.
+	// isListed says that problems has every segment that was missing after the start, or after the last outage.
 	isListed atomic.Bool
 	// unreadableHeight is that of the last failed read since the last repair, or 0.
 	unreadableHeight      atomic.Uint64
@@ -193,6 +199,9 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 		return err
 	}
 	listErr := a.listSegmentsIfUnchecked(ctx)
+	if a.IsSuspended != nil && a.IsSuspended() { // The scrub waits for checkBranch too.
+		return listErr
+	}
 	a.updatePrunableHeight()
 	if err := a.checkBranch(ctx); err != nil || !a.isBranchChecked {
 		return errors.Join(listErr, err)
@@ -211,7 +220,9 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 		return false, err
 	}
 	// A step that has failed waits for the next call, and holds up no other.
-	steps := []func(context.Context) (bool, error){archiveSnapshot, a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment, a.archiveNextShards}
+	steps := []func(context.Context) (bool, error){
+		archiveSnapshot, a.repairNextSegment, a.repairReportedObject, a.archiveNextSegment, a.pruneNextSegment, a.archiveNextShards,
+	}
 	if !a.isWriter {
 		steps = []func(context.Context) (bool, error){a.repairNextSegment, a.pruneNextSegment}
 	}
@@ -362,28 +373,12 @@ func (a *Archiver) writeManifest(ctx context.Context, mode WriteMode, manifest M
 	return err
 }
 
+// ensureGenesisObjects raises no alarm for what it replaces, because a new archive lacks both objects.
 func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash types.Hash, err error) {
-	if err := ensureGenesisObject(ctx, a.Source, a.getGuardedBucket()); err != nil {
+	if err := ensureGenesisObject(ctx, a.Source, a.getGuardedBucket(), keepError); err != nil {
 		return types.Hash{}, err
 	}
-	err = ensureObject(accountsName, func() error {
-		return a.checkObject(ctx, accountsName, func() (err error) {
-			accountsObjectHash, err = copyAccountsFile(ctx, a.Bucket, a.Genesis, types.Hash{}, io.Discard)
-			return err
-		})
-	}, func(mode WriteMode) error { return a.copyFile(ctx, accountsName, mode, a.openVerifiedAccountsFile) })
-	return accountsObjectHash, err
-}
-
-func (a *Archiver) openVerifiedAccountsFile() (*vfs.Reader, error) {
-	file, err := a.OpenAccountsFile()
-	if err != nil {
-		return nil, err
-	}
-	if err := copyAccountsContent(a.Genesis, io.NewSectionReader(file, 0, file.Size()), io.Discard); err != nil {
-		return nil, errors.Join(fmt.Errorf("the node's accounts file: %w", err), file.Close())
-	}
-	return file, nil
+	return a.ensureAccountsObject(ctx, keepError)
 }
 
 func (a *Archiver) copyFile(ctx context.Context, name string, mode WriteMode, openFile func() (*vfs.Reader, error)) error {
@@ -454,7 +449,7 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 	if err := a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight()); err != nil {
 		return false, err
 	}
-	if manifest.Snapshots, err = a.checkSnapshots(ctx, heights); err != nil {
+	if manifest.Snapshots, err = a.checkSnapshots(ctx, heights, heights.Last); err != nil {
 		return false, err
 	}
 	manifest.LastHeight = heights.Last
@@ -474,7 +469,7 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 	if length.GetCutoffHeight(a.LightClient.GetLastEpoch()) <= heights.Last {
 		return fmt.Errorf("the epoch proofs up to height %d are not known yet", heights.Last)
 	}
-	err := a.ensureObject(ctx, getSegmentName(heights), func() error {
+	err := a.ensureObject(heights, getSegmentName(heights), func() error {
 		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
 		if errors.Is(err, errMissingObject) && heights.Last <= a.manifest.LastHeight && !a.problems.listHeights().Contains(heights.First) {
 			a.tryMarkUnlistedSegments(ctx, a.manifest) // The same cause may have removed others.
@@ -502,16 +497,16 @@ func (a *Archiver) ensureEpochProofs(ctx context.Context, heights store.Range) e
 		if height := proof.Header.Context.Height; heights.Contains(height) {
 			epoch := length.GetEpoch(height)
 			name := getEpochProofName(epoch)
-			err := a.ensureObject(ctx, name,
+			err := a.ensureObject(heights, name,
 				func() error {
 					err := a.checkObject(ctx, name, func() error { return addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch) })
-					if errors.Is(err, ErrInvalid) && height <= a.manifest.LastHeight {
-						a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
+					if height <= a.manifest.LastHeight {
+						return a.reportInvalidObject(err)
 					}
 					return err
 				},
 				func(mode WriteMode) error {
-					return writeSmallObject(ctx, a.getGuardedBucket(), name, mode, proof.AppendTo([]byte{formatVersion}))
+					return writeEpochProof(ctx, a.getGuardedBucket(), name, mode, proof)
 				})
 			if err != nil {
 				return err

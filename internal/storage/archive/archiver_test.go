@@ -232,3 +232,16 @@ func TestSnapshotsDoNotStarveSegments(t *testing.T) {
 		t.Fatalf("snapshots were written at the archived heights %v, expected the second at %d or above", archivedHeights, snapshots[0].Height)
 	}
 }
+
+func TestSuspendedWriterWritesNoSegmentAndPrunesNothing(t *testing.T) {
+	n, isSuspended := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip), true
+	n.archiver.IsSuspended, n.archiver.Scrub = func() bool { return isSuspended }, ScrubSchedule{BytesPerSecond: 1 << 20}
+	n.runFor(t, 10*time.Second)
+	if segments, err := listSegments(t.Context(), n.bucket); err != nil || len(segments) > 0 {
+		t.Fatalf("the segments are %v and the error %v, expected none", segments, err)
+	}
+	n.requirePrunedHeight(0)
+	isSuspended = false
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	n.requireArchived()
+}

@@ -7,8 +7,10 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 )
 
 // ErrInvalid is the cause of every error for an object that is missing, damaged or not authentic. Other
@@ -36,8 +38,14 @@ const (
 	ReplaceObject WriteMode = true
 )
 
-// lockFileName is the file that serializes the writes of all processes to a DirectoryBucket.
-const lockFileName = "archive.lock"
+const (
+	// lockFileName is the file that serializes the renames of all processes in a DirectoryBucket. With a dot and a number, it reserves
+	// the temporary files that have that number.
+	lockFileName     = "archive.lock"
+	lockTimeout      = time.Minute
+	lockPollInterval = 10 * time.Millisecond
+	maxUploadSlots   = 64
+)
 
 // Bucket stores named objects. Names use forward slashes.
 type Bucket interface {
@@ -56,13 +64,46 @@ type DirectoryBucket struct {
 	Path       string
 }
 
-// WriteObject implements Bucket.
-func (b DirectoryBucket) WriteObject(_ context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
+// WriteObject implements Bucket. writeContent can take minutes, so it runs without the lock of the directory.
+func (b DirectoryBucket) WriteObject(ctx context.Context, name string, mode WriteMode, writeContent func(io.Writer) error) error {
 	path := filepath.Join(b.Path, filepath.FromSlash(name))
 	if err := b.FileSystem.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	lock, err := b.FileSystem.Lock(filepath.Join(b.Path, lockFileName))
+	slot, slotLock, err := b.lockUploadSlot()
+	if err != nil {
+		return err
+	}
+	defer slotLock.Close()
+	temporaryPath := fmt.Sprintf("%s.%d%s", path, slot, vfs.TemporarySuffix)
+	if err = vfs.WriteAndSync(b.FileSystem, temporaryPath, writeContent); err == nil {
+		err = b.renameUpload(ctx, temporaryPath, path, mode)
+	}
+	if err != nil {
+		return errors.Join(err, vfs.RemoveIfExists(b.FileSystem, temporaryPath))
+	}
+	return b.FileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// lockUploadSlot returns the lowest number that no other write uses. Unlike a random name, that lets a retry overwrite the temporary
+// file of a process that has crashed.
+func (b DirectoryBucket) lockUploadSlot() (slot int, lock io.Closer, err error) {
+	for ; ; slot++ {
+		lock, err = b.FileSystem.Lock(filepath.Join(b.Path, fmt.Sprintf("%s.%d", lockFileName, slot)))
+		if !errors.Is(err, vfs.ErrLocked) || slot == maxUploadSlots-1 {
+			return slot, lock, err
+		}
+	}
+}
+
+func (b DirectoryBucket) renameUpload(ctx context.Context, temporaryPath, path string, mode WriteMode) error {
+	lockPath := filepath.Join(b.Path, lockFileName)
+	lock, err := b.FileSystem.Lock(lockPath)
+	for deadline := time.Now().Add(lockTimeout); errors.Is(err, vfs.ErrLocked) && time.Now().Before(deadline); {
+		if err = wait.ForDelay(ctx, lockPollInterval); err == nil {
+			lock, err = b.FileSystem.Lock(lockPath)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -76,7 +117,7 @@ func (b DirectoryBucket) WriteObject(_ context.Context, name string, mode WriteM
 			return err
 		}
 	}
-	return vfs.WriteAtomically(b.FileSystem, path, writeContent)
+	return b.FileSystem.Rename(temporaryPath, path)
 }
 
 // OpenObject implements Bucket.

@@ -21,8 +21,8 @@
 //
 // # Repair
 //
-// Only the writer repairs, after a failed read or in its scrub. It writes a segment again from the log, the segment's intact
-// frames and peers, and a shard from its reference log. It removes an invalid snapshot from the manifest, so that replays start
-// from an earlier one. It never replaces a certified block of another branch. Another node requests the damaged height from
-// the writer, whose failed read starts the repair.
+// The scrub, [Verify] and [Rebuild] take the objects from listObjects. Only the writer repairs: after a failed read, in its scrub, or
+// when another node names a damaged object. It writes a segment again from the log, the segment's intact frames and peers, and a shard
+// from its reference log. It removes an invalid snapshot from the manifest, so that replays start from an earlier one. It never replaces
+// a certified block of another branch.
 package archive

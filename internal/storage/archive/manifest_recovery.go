@@ -87,7 +87,7 @@ func addListedObjects(ctx context.Context, source Source, manifest *Manifest) er
 
 // tryMarkUnlistedSegments is markUnlistedSegments for an archive that works without a listing. The scrub reaches every segment anyway.
 func (a *Archiver) tryMarkUnlistedSegments(ctx context.Context, manifest *Manifest) {
-	if a.Store.GetPrunedHeight() == 0 {
+	if manifest.LastHeight == 0 {
 		return
 	}
 	if err := a.markUnlistedSegments(ctx, manifest); err != nil && ctx.Err() == nil {
@@ -95,13 +95,13 @@ func (a *Archiver) tryMarkUnlistedSegments(ctx context.Context, manifest *Manife
 	}
 }
 
-// markUnlistedSegments starts the repair of the pruned segments that manifest covers, and that the bucket lacks.
+// markUnlistedSegments starts the repair of the segments that manifest covers, and that the bucket lacks.
 func (a *Archiver) markUnlistedSegments(ctx context.Context, manifest *Manifest) error {
 	names, err := a.Bucket.ListObjects(ctx, "segments")
 	if err != nil {
 		return err
 	}
-	for height := types.Height(1); height <= min(manifest.LastHeight, a.Store.GetPrunedHeight()); height += types.Height(manifest.SegmentHeights) {
+	for height := types.Height(1); height <= manifest.LastHeight; height += types.Height(manifest.SegmentHeights) {
 		segment := manifest.getSegmentRange(height)
 		if _, isListed := slices.BinarySearch(names, path.Base(getSegmentName(segment))); !isListed {
 			a.problems.setProblem(segment, errSuspectedDamage)

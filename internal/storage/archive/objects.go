@@ -17,8 +17,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// streamBufferBytes is the size of each request that reads a compressed stream.
-const streamBufferBytes = 4 << 20
+const (
+	// streamBufferBytes is the size of each request that reads a compressed stream.
+	streamBufferBytes = 4 << 20
+	// The content of a compressed object is authenticated only at its end, so it may have at most baseContentBytes and maxCompressionRatio
+	// times the size of the object. writeCompressedObject pads one that would exceed that. See journal/bugs/forged-snapshot-exhausts-archive-verify.md.
+	baseContentBytes    = 256 << 20
+	maxCompressionRatio = 128
+)
 
 func getSnapshotName(height types.Height) string { return fmt.Sprintf("snapshots/%016d.zst", height) }
 
@@ -26,13 +32,34 @@ func getEpochProofName(epoch types.Epoch) string { return fmt.Sprintf("epochs/%0
 
 func writeCompressedObject(ctx context.Context, bucket Bucket, name string, mode WriteMode, content io.Reader) error {
 	return bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error {
-		encoder, err := zstd.NewWriter(writer, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+		counter := &countingWriter{writer: writer}
+		encoder, err := zstd.NewWriter(counter, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 		if err != nil {
 			return err
 		}
-		_, err = encoder.ReadFrom(content)
-		return errors.Join(err, encoder.Close())
+		contentBytes, err := encoder.ReadFrom(content)
+		missingBytes := (contentBytes-baseContentBytes)/maxCompressionRatio + 1
+		if err = errors.Join(err, encoder.Close()); err != nil || missingBytes <= counter.byteCount {
+			return err
+		}
+		padding := zstd.Header{Skippable: true, SkippableSize: uint32(missingBytes - counter.byteCount)}
+		frame, err := padding.AppendTo(nil)
+		if err == nil {
+			_, err = writer.Write(append(frame, make([]byte, padding.SkippableSize)...))
+		}
+		return err
 	})
+}
+
+type countingWriter struct {
+	writer    io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	w.byteCount += int64(count)
+	return count, err
 }
 
 // errorRecorder keeps the error of the storage, which the decoders above it would report as bad content.
@@ -64,7 +91,11 @@ func readCompressedObject(ctx context.Context, bucket Bucket, name string, expec
 		return types.Hash{}, err
 	}
 	defer decoder.Close()
-	if err = read(decoder); err == nil {
+	maxContentBytes := baseContentBytes + maxCompressionRatio*object.Size()
+	content := &io.LimitedReader{R: decoder, N: maxContentBytes + 1}
+	if err = read(content); content.N == 0 {
+		err = fmt.Errorf("its %d bytes decompress to more than the limit of %d", object.Size(), maxContentBytes)
+	} else if err == nil {
 		_, err = io.Copy(io.Discard, compressed)
 	}
 	hash := types.Hash(hasher.Sum(nil))
@@ -123,6 +154,10 @@ func checkGenesisObject(ctx context.Context, bucket Bucket, chainID types.Hash) 
 	return describeObject(genesisName, newInvalidError(err))
 }
 
+func writeEpochProof(ctx context.Context, bucket Bucket, name string, mode WriteMode, proof *types.EpochProof) error {
+	return writeSmallObject(ctx, bucket, name, mode, proof.AppendTo([]byte{formatVersion}))
+}
+
 // addEpochProof reads the proof of the cutoff of epoch and verifies it with lightClient, which knows epoch.
 func addEpochProof(ctx context.Context, bucket Bucket, lightClient *verify.LightClient, length types.EpochLength, epoch types.Epoch) error {
 	cutoffHeight := length.GetCutoffHeight(epoch)
@@ -158,10 +193,12 @@ func addEpochProofsUpTo(ctx context.Context, bucket Bucket, lightClient *verify.
 	return nil
 }
 
-// ensureGenesisObject reads through source and writes through bucket.
-func ensureGenesisObject(ctx context.Context, source Source, bucket Bucket) error {
+func keepError(err error) error { return err }
+
+// ensureGenesisObject reads through source and writes through bucket. It passes the result of each check through handleResult.
+func ensureGenesisObject(ctx context.Context, source Source, bucket Bucket, handleResult func(error) error) error {
 	return ensureObject(genesisName, func() error {
-		return source.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, source.Bucket, source.Genesis.GetChainID()) })
+		return handleResult(source.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, source.Bucket, source.Genesis.GetChainID()) }))
 	}, func(mode WriteMode) error {
 		data, err := json.MarshalIndent(source.Genesis, "", "  ")
 		if err != nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 )
 
 // manifestPollInterval separates two reads of the manifest by a node that only reads, while no new segment is due. The next
@@ -17,6 +19,7 @@ func (a *Archiver) loadManifestReadOnly(ctx context.Context) error {
 	manifest, err := a.readOwnManifest(ctx, a.chainID)
 	if errors.Is(err, ErrInvalid) {
 		a.setArchivedHeight(0)
+		a.requestRepair(objectID{kind: genesisObject})
 		return a.describeReadOnly(err)
 	}
 	if err != nil {
@@ -50,9 +53,8 @@ func (a *Archiver) pollManifest(ctx context.Context) error {
 	return err
 }
 
-// ensureObject only checks the object, unless the node is the writer. Another node shows the writer the damage, which
-// its scrub of a large archive could take years to reach.
-func (a *Archiver) ensureObject(ctx context.Context, name string, check func() error, write func(WriteMode) error) error {
+// ensureObject only checks the object, which belongs to the segment of heights, unless the node is the writer.
+func (a *Archiver) ensureObject(heights store.Range, name string, check func() error, write func(WriteMode) error) error {
 	if a.isWriter {
 		return ensureObject(name, check, write)
 	}
@@ -60,11 +62,7 @@ func (a *Archiver) ensureObject(ctx context.Context, name string, check func() e
 	if !errors.Is(err, ErrInvalid) {
 		return err
 	}
-	if failure, hasHeight := errors.AsType[*HeightError](err); hasHeight && a.FetchFromWriter != nil {
-		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-		defer cancel()
-		a.FetchFromWriter(ctx, failure.Height)
-	}
+	a.requestRepair(objectID{kind: segmentObject, index: uint64(heights.First)})
 	return a.describeReadOnly(err)
 }
 

@@ -26,6 +26,8 @@ type Reader struct {
 	onUnreadable func(types.Height) (isDamaged bool)
 	// getLastHeight, unless it is nil, returns the height above which no request is made.
 	getLastHeight func() types.Height
+	// fallback, unless it is nil, reads the heights that this archive cannot supply.
+	fallback *Reader
 	// keepsFrames is that of each segmentReader.
 	keepsFrames bool
 	// outline is the last one that ReadHeader has authenticated.
@@ -152,7 +154,11 @@ func (r *Reader) readOutline(height types.Height) (*outline, error) {
 }
 
 func (r *Reader) checkEntry(height types.Height, check func(*entry) error) error {
-	return r.runRead(height, func() error { return r.readAndCheckEntry(height, check) })
+	err := r.runRead(height, func() error { return r.readAndCheckEntry(height, check) })
+	if err != nil && r.fallback != nil && r.fallback.checkEntry(height, check) == nil {
+		return nil
+	}
+	return err
 }
 
 // runRead returns an error that matches store.ErrDamaged if the archive answers and has no valid entry of height.

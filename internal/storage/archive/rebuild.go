@@ -20,6 +20,8 @@ import (
 // minRebuildDepth heights are read ahead even with few cores, so that their checks overlap the upload of a part.
 const minRebuildDepth = 32
 
+var errNoSource = errors.New("no source has it")
+
 // RebuildReport describes a Rebuild. After an error it covers the segments before it.
 type RebuildReport struct {
 	// The heights up to LastHeight are verified in the archive, of those up to TargetHeight.
@@ -40,6 +42,8 @@ type rebuilder struct {
 	report  RebuildReport
 	// nextContext follows report.LastHeight, or is nil before the first segment.
 	nextContext *types.Context
+	// invalidSnapshots are those above the last segment that the manifest must no longer list.
+	invalidSnapshots []SnapshotInfo
 }
 
 // Rebuild writes the missing and damaged objects of target from sources, which are other archives of its chain, with any segment
@@ -50,33 +54,59 @@ func Rebuild(ctx context.Context, target Source, sources []Source, logger *slog.
 	if err := r.openArchives(ctx, target, sources); err != nil {
 		return r.report, err
 	}
+	objects, laterErr := listObjects(ctx, target.Bucket, r.target.manifest)
+	for _, object := range objects {
+		var err error
+		switch object.kind {
+		case segmentObject:
+			err = r.rebuildSegments(ctx, reportProgress)
+		case snapshotObject:
+			err = r.checkPendingSnapshot(ctx, types.Height(object.index))
+		case accountsObject:
+			err = r.rebuildAccountsFile(ctx)
+		case genesisObject:
+			err = r.rebuildRoot(ctx)
+		case shardObject: // No other object depends on a log.
+			laterErr = errors.Join(laterErr, r.rebuildShards(ctx, object.log))
+		}
+		if err != nil {
+			return r.report, err
+		}
+	}
+	return r.report, laterErr
+}
+
+func (r *rebuilder) rebuildSegments(ctx context.Context, reportProgress func(RebuildReport)) error {
 	for r.report.LastHeight < r.report.TargetHeight {
 		if err := r.rebuildSegment(ctx, r.target.manifest.getSegmentRange(r.report.LastHeight+1)); err != nil {
-			return r.report, err
+			return err
 		}
 		reportProgress(r.report)
 	}
-	if err := r.rebuildSnapshots(ctx); err != nil {
-		return r.report, err
+	return r.rebuildSnapshots(ctx)
+}
+
+// openOrListArchive is openArchive, which makes a lost manifest from the names of the objects.
+func (s Source) openOrListArchive(ctx context.Context) (*openArchive, error) {
+	opened, err := s.openArchive(ctx)
+	if isManifestLost(err) {
+		opened.manifest = &Manifest{Version: formatVersion, ChainID: s.Genesis.GetChainID()}
+		err = errors.Join(s.checkChain(ctx), addListedObjects(ctx, s, opened.manifest))
 	}
-	if err := r.rebuildRoot(ctx); err != nil {
-		return r.report, err
-	}
-	return r.report, r.rebuildShards(ctx)
+	return opened, err
 }
 
 func (r *rebuilder) openArchives(ctx context.Context, target Source, sources []Source) (err error) {
-	if r.target, err = target.openArchive(ctx); isManifestLost(err) {
-		r.target.manifest = &Manifest{Version: formatVersion, ChainID: target.Genesis.GetChainID()}
-		err = errors.Join(r.checkChain(ctx), addListedObjects(ctx, target, r.target.manifest))
-	}
-	if err != nil {
+	if r.target, err = target.openOrListArchive(ctx); err != nil {
 		return fmt.Errorf("the archive to repair: %w", err)
 	}
 	manifest := r.target.manifest
 	var errs []error
 	for index, source := range sources {
-		opened, err := source.openArchive(ctx)
+		opened, err := source.openOrListArchive(ctx)
+		if err == nil && opened.manifest.SegmentHeights == 0 {
+			err = fmt.Errorf("%w: it has no segment and no valid %s", ErrInvalid, manifestName)
+		}
 		if err != nil {
 			r.logger.Warn("skipping a source", "number", index+1, "error", err)
 			errs = append(errs, err)
@@ -94,17 +124,17 @@ func (r *rebuilder) openArchives(ctx context.Context, target Source, sources []S
 	return nil
 }
 
-// checkChain fails if a target without a manifest has the intact genesis of another chain, whose objects would all look damaged.
-func (r *rebuilder) checkChain(ctx context.Context) error {
-	data, err := readSmallObject(ctx, r.target.Bucket, genesisName)
+// checkChain fails if an archive without a manifest has the intact genesis of another chain, whose objects would all look damaged.
+func (s Source) checkChain(ctx context.Context) error {
+	data, err := readSmallObject(ctx, s.Bucket, genesisName)
 	if err != nil {
 		if errors.Is(err, ErrInvalid) {
 			return nil
 		}
 		return err
 	}
-	if genesis, err := types.DecodeGenesis(data); err == nil && genesis.GetChainID() != r.target.manifest.ChainID {
-		return fmt.Errorf("its %s is of chain %s, expected %s; if that object is only damaged, move it aside", genesisName, genesis.GetChainID(), r.target.manifest.ChainID)
+	if genesis, err := types.DecodeGenesis(data); err == nil && genesis.GetChainID() != s.Genesis.GetChainID() {
+		return fmt.Errorf("its %s is of chain %s, expected %s; if that object is only damaged, move it aside", genesisName, genesis.GetChainID(), s.Genesis.GetChainID())
 	}
 	return nil
 }
@@ -120,15 +150,14 @@ func (r *rebuilder) copyObject(ctx context.Context, name string, check func(Buck
 			}
 			return r.target.Bucket.WriteObject(ctx, name, mode, func(writer io.Writer) error { return readObjectInto(ctx, source.Bucket, name, writer) })
 		}
-		return fmt.Errorf("no source has it: %w", err)
+		return fmt.Errorf("%w: %w", errNoSource, err)
 	})
 }
 
 func (r *rebuilder) rebuildSegment(ctx context.Context, heights store.Range) error {
 	length := r.target.Genesis.Parameters.EpochLength
 	for epoch := r.target.lightClient.GetLastEpoch(); length.GetCutoffHeight(epoch) <= heights.Last; epoch++ {
-		err := r.copyObject(ctx, getEpochProofName(epoch), func(bucket Bucket) error { return addEpochProof(ctx, bucket, r.target.lightClient, length, epoch) })
-		if err != nil {
+		if err := r.rebuildEpochProof(ctx, epoch); err != nil {
 			return err
 		}
 	}
@@ -287,17 +316,29 @@ func (r *rebuilder) copySnapshot(ctx context.Context, height types.Height) (hash
 	return hash, err
 }
 
-// rebuildRoot writes the accounts file, the genesis and the manifest.
-func (r *rebuilder) rebuildRoot(ctx context.Context) error {
-	bucket, manifest := r.target.Bucket, r.target.manifest
-	err := r.copyObject(ctx, accountsName, func(bucket Bucket) (err error) {
-		manifest.AccountsObjectHash, err = copyAccountsFile(ctx, bucket, r.target.Genesis, types.Hash{}, io.Discard)
+// checkPendingSnapshot leaves out an invalid snapshot above the last segment. No archived commit could authenticate a source's copy.
+func (r *rebuilder) checkPendingSnapshot(ctx context.Context, height types.Height) error {
+	err := r.target.checkPendingSnapshot(ctx, height)
+	if !errors.Is(err, ErrInvalid) {
+		return err
+	}
+	r.logger.Warn("leaving out a snapshot", "error", err)
+	info, _ := r.target.manifest.findSnapshot(height)
+	r.invalidSnapshots = append(r.invalidSnapshots, info)
+	return nil
+}
+
+func (r *rebuilder) rebuildAccountsFile(ctx context.Context) error {
+	return r.copyObject(ctx, accountsName, func(bucket Bucket) (err error) {
+		r.target.manifest.AccountsObjectHash, err = copyAccountsFile(ctx, bucket, r.target.Genesis, types.Hash{}, io.Discard)
 		return err
 	})
-	if err == nil {
-		err = ensureGenesisObject(ctx, r.target.Source, bucket)
-	}
-	if err != nil {
+}
+
+// rebuildRoot writes the genesis and the manifest.
+func (r *rebuilder) rebuildRoot(ctx context.Context) error {
+	bucket, manifest := r.target.Bucket, r.target.manifest
+	if err := ensureGenesisObject(ctx, r.target.Source, bucket, keepError); err != nil {
 		return err
 	}
 	current, err := ReadManifest(ctx, bucket, manifest.ChainID)
@@ -309,6 +350,7 @@ func (r *rebuilder) rebuildRoot(ctx context.Context) error {
 	} else if err != nil && !isManifestLost(err) {
 		return err
 	}
+	manifest.Snapshots = slices.DeleteFunc(manifest.Snapshots, func(info SnapshotInfo) bool { return slices.Contains(r.invalidSnapshots, info) })
 	if current != nil && current.Checksum == manifest.computeChecksum() {
 		return nil
 	}

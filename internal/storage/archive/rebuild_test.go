@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -156,4 +157,30 @@ func TestRebuildCopiesOnlyAuthenticFramesOfOneHeightWithoutPadding(t *testing.T)
 	if !slices.Contains(copiedHeights, 1) || slices.Contains(copiedHeights, paddedHeight) || slices.Contains(copiedHeights, smallHeight) {
 		t.Errorf("the frames of the heights %v were copied, expected 1, and neither %d nor %d", copiedHeights, paddedHeight, smallHeight)
 	}
+}
+
+func TestRebuildNeedsOnlyTheSegmentsOfASource(t *testing.T) {
+	generated := generateChainWithPowers(1, map[types.Height]types.Power{3: 7})
+	for _, name := range []string{manifestName, getEpochProofName(0), getEpochProofName(1)} {
+		source, n := generated.createArchiveWithSegmentHeights(t, 10), generated.openNode(t, crashfs.New(), nil, testSettings)
+		requireNoError(t, source.fileSystem.Remove("archive/"+name))
+		if _, err := n.rebuildFrom(source); err != nil {
+			t.Fatalf("without %s: %v", name, err)
+		}
+		chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{ToHeight: testArchivedHeight}))
+	}
+}
+
+func TestRebuildWritesWhileTheWriterFetchesTheSameSegment(t *testing.T) {
+	source, n := createArchivedNode(t, nil), createArchivedNode(t, nil)
+	requireNoError(t, n.fileSystem.Remove(getSegmentPath(firstSegment)))
+	err := n.bucket.WriteObject(t.Context(), getSegmentName(firstSegment), CreateObject, func(writer io.Writer) error {
+		_, writeErr := writer.Write(make([]byte, 1<<16))
+		_, err := n.rebuildFrom(source)
+		return errors.Join(writeErr, err)
+	})
+	if !errors.Is(err, fs.ErrExist) {
+		t.Fatalf("the later write returned %v, expected %v", err, fs.ErrExist)
+	}
+	n.requireArchived()
 }

@@ -2,35 +2,55 @@ package archive
 
 import (
 	"context"
-	"math/rand/v2"
-	"time"
+	"errors"
+	"fmt"
+	"io"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// minScrubCostBytes charges a small object for its requests.
-const minScrubCostBytes = 64 << 10
-
-// ScrubSchedule paces the reading of stored data that nobody has asked for.
-type ScrubSchedule struct {
-	// BytesPerSecond is 0 to disable the scrub.
-	BytesPerSecond int64
-	// MaxPassBytes, unless it is 0, ends a pass early, so that its cost does not grow with the archive. The next one resumes there.
-	MaxPassBytes int64
-	// StartDelay precedes the first pass, and PassInterval every later one.
-	StartDelay, PassInterval time.Duration
+// repairObject checks an object, and replaces or reports it if it is invalid. It ignores one that the archive need not hold.
+func (a *Archiver) repairObject(ctx context.Context, object objectID) error {
+	// The objects of an archive that is not mounted are not lost.
+	if err := a.checkManifestUnchanged(ctx); err != nil {
+		return err
+	}
+	height := types.Height(object.index)
+	switch object.kind {
+	case segmentObject:
+		if height == 0 || height > a.manifest.LastHeight {
+			return nil
+		}
+		heights := a.manifest.getSegmentRange(height)
+		if err := a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight()); err != nil {
+			return err
+		}
+		return a.removeInvalidSnapshots(ctx, heights)
+	case snapshotObject:
+		return a.removeInvalidSnapshots(ctx, store.Range{First: height, Last: height})
+	case accountsObject:
+		manifest := *a.manifest
+		hash, err := a.ensureAccountsObject(ctx, a.reportInvalidObject)
+		if manifest.AccountsObjectHash = hash; err != nil || hash == a.manifest.AccountsObjectHash {
+			return err
+		}
+		return a.saveManifest(ctx, manifest)
+	case genesisObject:
+		return ensureGenesisObject(ctx, a.Source, a.getGuardedBucket(), a.reportInvalidObject)
+	case shardObject:
+		return a.repairShard(ctx, object.log, int64(object.index))
+	}
+	return nil
 }
 
-// scrubState is the progress of a pass. A pass goes downwards, so that each segment is compared with a context that
-// the one above has proven. The first starts at a random segment, so that frequent restarts leave none unchecked.
-type scrubState struct {
-	dueTime        time.Time
-	nextHeight     types.Height
-	remainingCount uint64
-	passBytes      int64
-	isStarted      bool
+// reportInvalidObject raises the damage alarm if err, the result of the check of a listed object, matches ErrInvalid. It returns err.
+func (a *Archiver) reportInvalidObject(err error) error {
+	if errors.Is(err, ErrInvalid) {
+		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
+	}
+	return err
 }
 
 // repairNextSegment checks the segment of a failed read, or else the next damaged one, and rewrites it if necessary.
@@ -62,74 +82,24 @@ func (a *Archiver) checkArchivedSegment(ctx context.Context, heights store.Range
 	return a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight())
 }
 
-// scrubDueSegments returns after at most checkInterval and one segment.
-func (a *Archiver) scrubDueSegments(ctx context.Context) error {
-	if a.Scrub.BytesPerSecond == 0 || !a.isWriter || !a.isBranchChecked || a.isManifestStale || a.manifest.LastHeight == 0 {
-		return nil
-	}
-	state, startTime := &a.scrub, time.Now()
-	if earliestTime := startTime.Add(-checkInterval); state.dueTime.Before(earliestTime) {
-		state.dueTime = earliestTime
-	}
-	for !state.dueTime.After(startTime) && time.Since(startTime) < checkInterval {
-		if state.remainingCount == 0 {
-			if a.checkManifestUnchanged(ctx) == nil { // Otherwise the first segment fails in the same way.
-				a.tryMarkUnlistedSegments(ctx, a.manifest)
-			}
-			state.remainingCount, state.passBytes = uint64(a.manifest.LastHeight)/a.manifest.SegmentHeights, 0
-		}
-		if !state.isStarted {
-			state.nextHeight, state.isStarted = 1+rand.N(a.manifest.LastHeight), true //nolint:gosec // Any start is correct.
-		}
-		if state.nextHeight == 0 || state.nextHeight > a.manifest.LastHeight {
-			state.nextHeight = a.manifest.LastHeight
-		}
-		heights := a.manifest.getSegmentRange(state.nextHeight)
-		byteCount, err := a.scrubSegment(ctx, heights)
-		if err != nil && (ctx.Err() != nil || a.isManifestStale || a.checkManifestUnchanged(ctx) != nil) {
-			return err // The whole archive is unavailable or has changed, so the pass resumes at this segment.
-		}
-		state.nextHeight = heights.First - 1
-		byteCount = max(byteCount, minScrubCostBytes)
-		state.dueTime, state.passBytes = state.dueTime.Add(ratelimit.GetCost(byteCount, a.Scrub.BytesPerSecond)), state.passBytes+byteCount
-		if state.remainingCount--; state.remainingCount == 0 || (a.Scrub.MaxPassBytes > 0 && state.passBytes >= a.Scrub.MaxPassBytes) {
-			state.dueTime, state.remainingCount = time.Now().Add(a.Scrub.PassInterval), 0
-		}
-		if err != nil && !a.problems.listHeights().Contains(heights.First) { // repairNextSegment retries the others.
+// ensureAccountsObject passes the result of each check through handleResult, and returns the hash of the object.
+func (a *Archiver) ensureAccountsObject(ctx context.Context, handleResult func(error) error) (objectHash types.Hash, err error) {
+	err = ensureObject(accountsName, func() error {
+		return handleResult(a.checkObject(ctx, accountsName, func() (err error) {
+			objectHash, err = copyAccountsFile(ctx, a.Bucket, a.Genesis, types.Hash{}, io.Discard)
 			return err
-		}
-	}
-	return nil
+		}))
+	}, func(mode WriteMode) error { return a.copyFile(ctx, accountsName, mode, a.openVerifiedAccountsFile) })
+	return objectHash, err
 }
 
-// scrubSegment checks the segment with its epoch proofs and snapshots, and some shards.
-func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteCount int64, err error) {
-	if err := a.checkArchivedSegment(ctx, heights); err != nil {
-		return 0, err
-	}
-	byteCount = getObjectSize(ctx, a.Bucket, getSegmentName(heights))
-	for _, info := range a.manifest.Snapshots {
-		if heights.Contains(info.Height) {
-			byteCount += getObjectSize(ctx, a.Bucket, getSnapshotName(info.Height))
-		}
-	}
-	shardBytes, err := a.scrubShards(ctx, byteCount)
-	if byteCount += shardBytes; err != nil {
-		return byteCount, err
-	}
-	manifest := *a.manifest
-	if manifest.Snapshots, err = a.checkSnapshots(ctx, heights); err != nil || len(manifest.Snapshots) == len(a.manifest.Snapshots) {
-		return byteCount, err
-	}
-	return byteCount, a.saveManifest(ctx, manifest)
-}
-
-// getObjectSize returns 0 for an object that cannot be opened.
-func getObjectSize(ctx context.Context, bucket Bucket, name string) int64 {
-	object, err := bucket.OpenObject(ctx, name)
+func (a *Archiver) openVerifiedAccountsFile() (*vfs.Reader, error) {
+	file, err := a.OpenAccountsFile()
 	if err != nil {
-		return 0
+		return nil, err
 	}
-	defer object.Close()
-	return object.Size()
+	if err := copyAccountsContent(a.Genesis, io.NewSectionReader(file, 0, file.Size()), io.Discard); err != nil {
+		return nil, errors.Join(fmt.Errorf("the node's accounts file: %w", err), file.Close())
+	}
+	return file, nil
 }

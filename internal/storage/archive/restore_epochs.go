@@ -32,3 +32,31 @@ func (a *openArchive) loadEpochProofs(ctx context.Context, logger *slog.Logger) 
 	}
 	return nil
 }
+
+// rebuildEpochProof copies the proof of epoch to the target. If no source has it, it makes it from the heights of all archives.
+func (r *rebuilder) rebuildEpochProof(ctx context.Context, epoch types.Epoch) error {
+	name, lightClient, length := getEpochProofName(epoch), r.target.lightClient, r.target.Genesis.Parameters.EpochLength
+	checkProof := func(bucket Bucket) error { return addEpochProof(ctx, bucket, lightClient, length, epoch) }
+	err := r.copyObject(ctx, name, checkProof)
+	if !errors.Is(err, errNoSource) {
+		return err
+	}
+	r.logger.Warn("rebuilding an epoch proof from the segments", "error", err)
+	archives := append([]*openArchive{r.target}, r.sources...)
+	var reader *Reader
+	for _, opened := range archives {
+		next := opened.newReader(ctx)
+		next.fallback, reader = reader, next
+	}
+	var rebuildErr error
+	for _, opened := range archives { // A change of the validators needs a snapshot or the accounts file of one of them.
+		replayer := opened.newReplayer(ctx, history.Config{Store: archivedHistory{reader}, Height: r.report.TargetHeight}, opened.Source)
+		if rebuildErr = replayer.RebuildEpochProof(ctx, lightClient, length.GetCutoffHeight(epoch)); rebuildErr == nil {
+			proofs := lightClient.GetEpochProofs()
+			return ensureObject(name, func() error { return checkProof(r.target.Bucket) }, func(mode WriteMode) error {
+				return writeEpochProof(ctx, r.target.Bucket, name, mode, proofs[len(proofs)-1])
+			})
+		}
+	}
+	return fmt.Errorf("%w; rebuild it: %w", err, rebuildErr)
+}

@@ -49,39 +49,36 @@ func readShardDigests(ctx context.Context, bucket Bucket, id referencelog.ID, in
 	return start, end, newInvalidError(err)
 }
 
-// visitShardChain calls check for each shard of a log, from the last. check returns the digest at which its shard starts, and
-// gets the one at which it must end, or zero for the last shard.
-func visitShardChain(ctx context.Context, bucket Bucket, id referencelog.ID, check func(index int64, end referencelog.Digest) (referencelog.Digest, error)) error {
+// visitShardChain calls check for each shard of a log, from the last to firstIndex. check returns the digest at which its shard starts,
+// and gets the one at which it must end, or zero for the last shard.
+func visitShardChain(ctx context.Context, bucket Bucket, id referencelog.ID, firstIndex int64, check func(index int64, end referencelog.Digest) (referencelog.Digest, error)) error {
 	count, err := countListedShards(ctx, bucket, id)
 	var end referencelog.Digest
-	for index := count - 1; index >= 0 && err == nil; index-- {
+	for index := count - 1; index >= firstIndex && err == nil; index-- {
 		end, err = check(index, end)
 		err = describeObject(getShardName(id, index), err)
 	}
 	return err
 }
 
-// rebuildShards replaces the shards of the target that are missing below the last one, damaged, or not linked to the next.
+// rebuildShards replaces the target's shards of a log that are missing below the last one, damaged, or not linked to the next.
 // Only a replay authenticates the last shard of a log, so it fails if a source has another.
-func (r *rebuilder) rebuildShards(ctx context.Context) error {
-	ids, err := listLogs(ctx, r.target.Bucket)
-	for _, id := range ids {
-		chainErr := visitShardChain(ctx, r.target.Bucket, id, func(index int64, expectedEnd referencelog.Digest) (start referencelog.Digest, err error) {
-			var end referencelog.Digest
-			err = r.copyObject(ctx, getShardName(id, index), func(bucket Bucket) (err error) {
-				start, end, err = readShardDigests(ctx, bucket, id, index, expectedEnd)
-				return err
-			})
-			for sourceIndex := 0; sourceIndex < len(r.sources) && err == nil && expectedEnd.Length == 0; sourceIndex++ {
-				if _, other, readErr := readShardDigests(ctx, r.sources[sourceIndex].Bucket, id, index, expectedEnd); readErr == nil && other != end {
-					err = errors.New("a source has another shard of that name; zuvaro archive verify shows which is right")
-				}
-			}
-			return start, err
+func (r *rebuilder) rebuildShards(ctx context.Context, id referencelog.ID) error {
+	err := visitShardChain(ctx, r.target.Bucket, id, 0, func(index int64, expectedEnd referencelog.Digest) (start referencelog.Digest, err error) {
+		var end referencelog.Digest
+		err = r.copyObject(ctx, getShardName(id, index), func(bucket Bucket) (err error) {
+			start, end, err = readShardDigests(ctx, bucket, id, index, expectedEnd)
+			return err
 		})
-		if chainErr != nil {
-			err = errors.Join(err, fmt.Errorf("%w. The blocks are repaired. Delete that shard and the later ones of its directory, and restart the writer, which writes them again", chainErr))
+		for sourceIndex := 0; sourceIndex < len(r.sources) && err == nil && expectedEnd.Length == 0; sourceIndex++ {
+			if _, other, readErr := readShardDigests(ctx, r.sources[sourceIndex].Bucket, id, index, expectedEnd); readErr == nil && other != end {
+				err = errors.New("a source has another shard of that name; zuvaro archive verify shows which is right")
+			}
 		}
+		return start, err
+	})
+	if err != nil {
+		return fmt.Errorf("%w. The blocks are repaired. Delete that shard and the later ones of its directory, and restart the writer, which writes them again", err)
 	}
-	return err
+	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
@@ -29,6 +31,16 @@ func getShardName(id referencelog.ID, index int64) string {
 // error matches ErrInvalid if the archive lacks the shard: it has only the sealed ones, of the firms that its writer indexes.
 func (s Source) ReadShard(ctx context.Context, id referencelog.ID, index int64) ([]byte, error) {
 	data, err := readSmallObject(ctx, s.Bucket, getShardName(id, index))
+	isDamaged := errors.Is(err, ErrInvalid) || isReadError(err)
+	if err == nil {
+		_, _, pageErr := referencelog.CheckPages(id, index*referencelog.ShardSize, data)
+		isDamaged = pageErr != nil
+	} else if errors.Is(err, errMissingObject) { // Shards are written in order, so only one below another is lost.
+		isDamaged = getObjectSize(ctx, s.Bucket, getShardName(id, index+1)) > 0
+	}
+	if isDamaged {
+		s.archiver.requestRepair(objectID{kind: shardObject, index: uint64(index), log: id})
+	}
 	return data, describeObject(getShardName(id, index), err)
 }
 
@@ -86,34 +98,75 @@ func (a *Archiver) ensureShard(ctx context.Context, log referencetable.LogStatus
 		return describeObject(name, err)
 	}
 	return ensureObject(name, func() error {
-		return a.checkObject(ctx, name, func() error {
-			stored, err := a.ReadShard(ctx, log.Log, index)
+		err := a.checkObject(ctx, name, func() error {
+			stored, err := readSmallObject(ctx, a.Bucket, name)
 			if err == nil && !bytes.Equal(stored, own) {
-				err = describeObject(name, newInvalidError(errors.New("it differs from the node's reference log")))
-				a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
+				err = newInvalidError(errors.New("it differs from the node's reference log"))
 			}
-			return err
+			return describeObject(name, err)
 		})
+		if errors.Is(err, errMissingObject) && index >= a.shardCounts[log.Log] {
+			return err
+		}
+		return a.reportInvalidObject(err)
 	}, func(mode WriteMode) error { return writeSmallObject(ctx, a.getGuardedBucket(), name, mode, own) })
+}
+
+// findLog reports whether the node holds the log with id.
+func (a *Archiver) findLog(id referencelog.ID) (log referencetable.LogStatus, isHeld bool) {
+	if a.ReferenceLogs != nil {
+		for _, log := range a.ReferenceLogs.ListLogs() {
+			if log.Log == id {
+				return log, true
+			}
+		}
+	}
+	return log, false
+}
+
+// countUnindexedShards lets the scrub cover a log that an earlier writer has archived.
+func (a *Archiver) countUnindexedShards(ctx context.Context, id referencelog.ID) (err error) {
+	if _, isHeld := a.findLog(id); !isHeld {
+		a.unindexedShardCounts[id], err = countListedShards(ctx, a.Bucket, id)
+	}
+	return err
+}
+
+// repairShard replaces an invalid shard from the node's log. Without that log it can only report the shard.
+func (a *Archiver) repairShard(ctx context.Context, id referencelog.ID, index int64) error {
+	if log, isHeld := a.findLog(id); isHeld && index < min(a.shardCounts[id], countSealedShards(log)) {
+		return a.ensureShard(ctx, log, index)
+	}
+	if index >= a.unindexedShardCounts[id] {
+		return nil
+	}
+	name := getShardName(id, index)
+	err := a.checkObject(ctx, name, func() error {
+		_, _, err := readShardDigests(ctx, a.Bucket, id, index, referencelog.Digest{})
+		return describeObject(name, err)
+	})
+	if !errors.Is(err, ErrInvalid) {
+		return err
+	}
+	a.Store.ReportDamage(fmt.Errorf("archive: %w; this node does not index firm %d, so replace the shard with zuvaro archive repair", err, id.Firm))
+	return nil
 }
 
 // scrubShards checks a run of shards from a random one, in proportion to segmentBytes.
 func (a *Archiver) scrubShards(ctx context.Context, segmentBytes int64) (byteCount int64, err error) {
-	if a.ReferenceLogs == nil {
-		return 0, nil
-	}
-	logs, totalCount := a.ReferenceLogs.ListLogs(), int64(0)
-	countShards := func(log referencetable.LogStatus) int64 { return min(a.shardCounts[log.Log], countSealedShards(log)) }
-	for _, log := range logs {
-		totalCount += countShards(log)
+	counts, totalCount := maps.Clone(a.shardCounts), int64(0)
+	maps.Copy(counts, a.unindexedShardCounts)
+	logs := slices.Collect(maps.Keys(counts))
+	for _, count := range counts {
+		totalCount += count
 	}
 	first := rand.N(max(totalCount, 1)) //nolint:gosec // Any start is correct.
 	for offset := range min(1+segmentBytes/segmentBytesPerScrubbedShard, totalCount) {
 		index, logIndex := (first+offset)%totalCount, 0
-		for ; index >= countShards(logs[logIndex]); logIndex++ {
-			index -= countShards(logs[logIndex])
+		for ; index >= counts[logs[logIndex]]; logIndex++ {
+			index -= counts[logs[logIndex]]
 		}
-		if err := a.ensureShard(ctx, logs[logIndex], index); err != nil {
+		if err := a.repairShard(ctx, logs[logIndex], index); err != nil {
 			return byteCount, err
 		}
 		byteCount += referencelog.ShardSize

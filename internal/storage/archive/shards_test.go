@@ -126,7 +126,7 @@ func TestRebuildRepairsAShardOrFails(t *testing.T) {
 			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, CreateObject, test.content))
 		}
 		_, firstErr := n.rebuildFrom(withoutShards)
-		checkErr := chaintest.Must(n.getSource().openArchive(t.Context())).checkLegacyShards(t.Context())
+		checkErr := chaintest.Must(n.getSource().openArchive(t.Context())).checkUnreplayedShards(t.Context(), id, replayBounds{}, true)
 		if _, err := n.rebuildFrom(source); firstErr == nil || !errors.Is(checkErr, ErrInvalid) || (err == nil) != test.isRepairable {
 			t.Fatalf("%s: the check gives %v, and the repair %v without shards in the source and %v with them", name, checkErr, firstErr, err)
 		}

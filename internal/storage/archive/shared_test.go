@@ -88,9 +88,7 @@ func TestReadOnlyNodeAcceptsOtherCertificatesOfTheSameBlocks(t *testing.T) {
 func TestReadOnlyNodeKeepsTheHeightsOfADamagedSegmentUntilTheWriterRepairsIt(t *testing.T) {
 	writer := createArchivedNode(t, nil).connectPeers(getTestChain())
 	reader, _ := writer.openReadOnlyNode(t, writer)
-	reader.archiver.FetchFromWriter = func(_ context.Context, height types.Height) {
-		_, _ = writer.store.GetFullHistory().ReadCommitted(height)
-	}
+	reader.connectWriter(writer)
 	requireNoError(t, writer.fileSystem.CorruptByte(getSegmentPath(secondSegment), 40))
 	if err := reader.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()); !errors.Is(err, ErrInvalid) || reader.store.GetDamageCount() != 1 {
 		t.Fatalf("the error is %v and the damage count %d", err, reader.store.GetDamageCount())

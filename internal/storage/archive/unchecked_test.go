@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -66,6 +67,10 @@ func TestFailedListingIsRetriedAndDoesNotStopArchiving(t *testing.T) {
 
 	n = n.openNode(t, n.fileSystem.Clone(), bucket, testSettings).appendHeights(testTip)
 	n.runFor(t, time.Minute)
+	if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, errUnavailable) {
+		t.Fatalf("without a listing of the shards, the verification returned %v", err)
+	}
+	n.bucket = bucket.Bucket
 	n.requireArchived()
 	n.requireUncheckedHeights(prunedHeights)
 	bucket.err = nil

@@ -121,13 +121,28 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 			Height: opened.manifest.LastHeight + 1, Object: manifestName, Cause: fmt.Errorf("%w: it ends before height %d", ErrInvalid, required),
 		}
 	}
-	if err := opened.verifySpans(ctx, options, &report); err != nil || options.ToHeight > 0 {
-		return report, err
+	objects, listErr := listObjects(ctx, source.Bucket, opened.manifest)
+	var replayed replayBounds
+	for _, object := range objects {
+		switch isWhole := report.TargetHeight == report.ArchivedHeight; object.kind {
+		case segmentObject:
+			replayed, err = opened.verifySpans(ctx, options, &report)
+		case snapshotObject:
+			if isWhole {
+				err = opened.checkPendingSnapshot(ctx, types.Height(object.index))
+			}
+		case accountsObject:
+			_, err = copyAccountsFile(ctx, source.Bucket, source.Genesis, opened.manifest.AccountsObjectHash, io.Discard)
+		case genesisObject:
+			err = checkGenesisObject(ctx, source.Bucket, opened.manifest.ChainID)
+		case shardObject:
+			err = opened.checkUnreplayedShards(ctx, object.log, replayed, isWhole)
+		}
+		if err != nil {
+			return report, err
+		}
 	}
-	if err := opened.checkPendingSnapshots(ctx); err != nil || report.FirstHeight > 1 || source.Genesis.Version >= uint8(types.Protocol4) {
-		return report, err
-	}
-	return report, opened.checkLegacyShards(ctx)
+	return report, listErr
 }
 
 // verifier replays one span.
@@ -138,6 +153,7 @@ type verifier struct {
 	state      *chain.State
 	// view is that of state, for the goroutines that work ahead of it.
 	view           atomic.Pointer[schedule.View]
+	firstProtocol  types.ProtocolVersion
 	report         Report
 	reportProgress func(Report)
 	shardChecks    errgroup.Group
@@ -151,6 +167,7 @@ func (v *verifier) verifySpan(ctx context.Context) error {
 		return err
 	}
 	v.view.Store(v.state.GetView())
+	v.firstProtocol = v.state.GetView().Protocol
 	v.shardChecks.SetLimit(maxPendingFrames)
 	if err := v.replayFrames(ctx); err != nil {
 		return err
@@ -331,8 +348,8 @@ func (v *verifier) executeHeight(ctx context.Context, segment store.Range, commi
 	if v.hasInvalidEvidence(committed.Block) {
 		v.report.InvalidEvidenceHeights = append(v.report.InvalidEvidenceHeights, height)
 	}
-	if index := slices.IndexFunc(v.manifest.Snapshots, func(info SnapshotInfo) bool { return info.Height == height }); index >= 0 {
-		if _, _, err := readSnapshot(ctx, v.Bucket, v.Genesis, v.Scheme, v.manifest.Snapshots[index], committed.NextContext); err != nil {
+	if info, isListed := v.manifest.findSnapshot(height); isListed {
+		if _, _, err := readSnapshot(ctx, v.Bucket, v.Genesis, v.Scheme, info, committed.NextContext); err != nil {
 			return err
 		}
 		v.report.SnapshotCount++
@@ -375,16 +392,11 @@ func (v *verifier) hasInvalidEvidence(block *types.Block) bool {
 	})
 }
 
-// checkPendingSnapshots checks the hashes of the snapshots whose heights are not archived yet.
-func (a *openArchive) checkPendingSnapshots(ctx context.Context) error {
-	for _, info := range a.manifest.Snapshots {
-		if info.Height <= a.manifest.LastHeight {
-			continue
-		}
-		name := getSnapshotName(info.Height)
-		if _, err := readCompressedObject(ctx, a.Bucket, name, info.ObjectHash, func(io.Reader) error { return nil }); err != nil {
-			return &HeightError{Height: info.Height, Object: name, Cause: err}
-		}
+// checkPendingSnapshot checks the hash of the listed snapshot of height, which is not archived yet.
+func (a *openArchive) checkPendingSnapshot(ctx context.Context, height types.Height) error {
+	info, _ := a.manifest.findSnapshot(height)
+	if _, err := hashSnapshot(ctx, a.Bucket, info); err != nil {
+		return &HeightError{Height: height, Object: getSnapshotName(height), Cause: err}
 	}
 	return nil
 }

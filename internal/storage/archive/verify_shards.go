@@ -50,16 +50,18 @@ func (v *verifier) checkShard(ctx context.Context, id referencelog.ID, index int
 	return err
 }
 
-// checkLegacyShards checks that the shards of each legacy log form one chain. The state does not commit to those.
-func (a *openArchive) checkLegacyShards(ctx context.Context) error {
-	ids, err := listLogs(ctx, a.Bucket)
-	for _, id := range ids {
-		if id.IsLegacy && err == nil {
-			err = visitShardChain(ctx, a.Bucket, id, func(index int64, end referencelog.Digest) (start referencelog.Digest, err error) {
-				start, _, err = readShardDigests(ctx, a.Bucket, id, index, end)
-				return start, err
-			})
-		}
+// checkUnreplayedShards checks that the shards of a log that the replay has not sealed form one chain. They are those of a legacy log, to
+// which no state commits, if the replay had legacy heights, and the shards after the last segment, if it has reached that.
+func (a *openArchive) checkUnreplayedShards(ctx context.Context, id referencelog.ID, replayed replayBounds, isWhole bool) error {
+	firstIndex := replayed.lastDigests.GetDigest(id.Firm).Length / referencelog.ShardSize
+	if id.IsLegacy {
+		firstIndex, isWhole = 0, replayed.firstProtocol < types.Protocol4
 	}
-	return err
+	if !isWhole {
+		return nil
+	}
+	return visitShardChain(ctx, a.Bucket, id, firstIndex, func(index int64, end referencelog.Digest) (start referencelog.Digest, err error) {
+		start, _, err = readShardDigests(ctx, a.Bucket, id, index, end)
+		return start, err
+	})
 }

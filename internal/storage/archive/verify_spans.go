@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -43,8 +44,14 @@ type spanProgress struct {
 	cancels                map[int]context.CancelFunc
 }
 
+// replayBounds describes both ends of a successful replay.
+type replayBounds struct {
+	firstProtocol types.ProtocolVersion
+	lastDigests   ledger.ReferenceDigests
+}
+
 // verifySpans fills report up to the first error in the order of the heights.
-func (a *openArchive) verifySpans(ctx context.Context, options VerifyOptions, report *Report) error {
+func (a *openArchive) verifySpans(ctx context.Context, options VerifyOptions, report *Report) (bounds replayBounds, err error) {
 	spans := a.listSpans(options.FromHeight, report.TargetHeight)
 	parallelism := cmp.Or(options.Parallelism, max(runtime.GOMAXPROCS(0)/coresPerSpan, 1))
 	if parallelism == 1 { // One replay loads no further state.
@@ -66,13 +73,19 @@ func (a *openArchive) verifySpans(ctx context.Context, options VerifyOptions, re
 					}
 				}}
 				err := v.verifySpan(spanContext)
+				if index == 0 {
+					bounds.firstProtocol = v.firstProtocol
+				}
+				if index == len(spans)-1 && err == nil {
+					bounds.lastDigests, _ = v.state.GetReferenceDigests()
+				}
 				progress.finishSpan(index, v.report, err)
 			}
 		})
 	}
 	workers.Wait()
 	*report = sumReports(*report, spans[:progress.failedIndex+1], progress.reports)
-	return progress.errs[progress.failedIndex]
+	return bounds, progress.errs[progress.failedIndex]
 }
 
 // startSpan returns a nil context if no span is left.

@@ -56,7 +56,7 @@ func TestVerifyNamesEveryMissingOrChangedObject(t *testing.T) {
 	}
 	for _, path := range n.fileSystem.ListFiles() {
 		name, isObject := strings.CutPrefix(path, "archive/")
-		if !isObject || name == lockFileName {
+		if !isObject || strings.HasPrefix(name, lockFileName) {
 			continue
 		}
 		requireNamed := func(description string) {

@@ -65,10 +65,10 @@ func (b *Block) estimateSize() int {
 // blockLoader decodes blocks from the store and caches the most recently used ones. All readers that wait for a height
 // share one load, even if the cache is too small for their heights, so the work for a reader falls as their number grows.
 type blockLoader struct {
-	store                        Store
-	maxBytes                     int
-	loadSlots, archiveSlots      chan struct{}
-	partSlots, archivedPartSlots chan struct{}
+	store                          Store
+	maxBytes                       int
+	loadSlots, archiveSlots        chan struct{}
+	partBudget, archivedPartBudget *partBudget
 
 	mutex     sync.Mutex
 	cache     *simplelru.LRU[types.Height, *Block]
@@ -89,7 +89,7 @@ type blockLoad struct {
 func newBlockLoader(store Store, maxBytes int) *blockLoader {
 	return &blockLoader{
 		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads), archiveSlots: make(chan struct{}, maxConcurrentArchiveLoads),
-		partSlots: make(chan struct{}, maxConcurrentParts), archivedPartSlots: make(chan struct{}, maxConcurrentParts),
+		partBudget: newPartBudget(), archivedPartBudget: newPartBudget(),
 		cache: newLRU[*Block](maxCachedBlocks + 1), loads: map[types.Height]*blockLoad{},
 	}
 }

@@ -89,7 +89,10 @@ func (h *History) readHeightRows(ctx context.Context, height types.Height, index
 		case int(index) >= block.Results.GetOutcomeCount():
 			row.Err = fmt.Errorf("index %d of the %d at height %d: %w", index, block.Results.GetOutcomeCount(), height, ErrNoOutcome)
 		default:
-			row.Outcome, row.Time = block.Results.GetOutcome(int(index)), block.Header.Payload.Time
+			// The strings of the block's outcome would keep their whole slice in memory.
+			outcome := block.Results.GetOutcome(int(index))
+			row.Outcome, row.Err = types.DecodeOutcome(outcome.AppendTo(nil))
+			row.Time = block.Header.Payload.Time
 		}
 	}
 	return rows

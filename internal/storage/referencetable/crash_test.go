@@ -2,6 +2,8 @@ package referencetable
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -212,4 +214,23 @@ func TestForeignPagesAreFoundWhereverTheyStart(t *testing.T) {
 	if _, err := log.readPages(nil, pages, digest, skipFragment); !isContentLost(err) {
 		t.Errorf("the error for a foreign open page is %v", err)
 	}
+}
+
+func TestDirectoryThatIsRemovedWhileItIsOpenIsRebuilt(t *testing.T) {
+	c := newTestChain(t, types.Protocol4)
+	c.commitHeights(7, 1500)
+	config := c.getConfig(nil)
+	config.FS, config.Directory = vfs.OS{}, filepath.Join(t.TempDir(), "index", "references")
+	tables := &steppedTables{follower: follower{Tables: newTables(config)}}
+	defer tables.closeFiles()
+	requireNoError(t, tables.loadManifest())
+	c.requireComplete(tables)
+	requireNoError(t, errors.Join(tables.saveManifest(), os.RemoveAll(filepath.Dir(config.Directory))))
+	c.commitHeights(2, 1500)
+	for range 10 { // Each round can find further lost files.
+		_ = tables.runSteps()
+		c.compareAnswers(tables.Tables)
+	}
+	c.requireComplete(tables)
+	requireNoError(t, tables.saveManifest())
 }

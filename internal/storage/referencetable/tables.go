@@ -123,7 +123,7 @@ func newTables(config Config) *Tables {
 		config: config, commits: make(chan *chain.Result, commitQueueLength), workersDone: make(chan struct{}),
 		saveRequests: make(chan chan<- error, 1),
 		files: &directory{
-			fileSystem: config.FS, path: config.Directory, segmentSize: config.limits.segmentSize, maxFilterBytes: config.limits.maxFilterBytes,
+			fileSystem: vfs.RecreatingFS{FS: config.FS}, path: config.Directory, segmentSize: config.limits.segmentSize, maxFilterBytes: config.limits.maxFilterBytes,
 			unsyncedNames: map[string]struct{}{},
 		},
 	}

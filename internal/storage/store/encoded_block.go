@@ -49,3 +49,21 @@ func (h FullHistory) ReadEncodedBlock(height types.Height) (*EncodedBlock, error
 		return nil, errors.ErrUnsupported
 	})
 }
+
+// ReadBlockSize returns the bytes of the slices of a block in the log, without reading them.
+func (h FullHistory) ReadBlockSize(height types.Height) (byteCount int64, err error) {
+	err = h.store.readHeight(height, func(reader *logReader, _ heightEntry, commit *storedCommit) error {
+		if !commit.block.isSet() {
+			return fmt.Errorf("its block is %w", ErrNotFound)
+		}
+		stored, err := decodeRecord(reader, blockRecord, commit.block, readStoredBlock)
+		if err != nil {
+			return err
+		}
+		for _, slice := range stored.sliceLocations {
+			byteCount += int64(slice.length)
+		}
+		return nil
+	})
+	return byteCount, err
+}

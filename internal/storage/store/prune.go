@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -19,7 +20,7 @@ func (s *Store) GetPrunedHeight() types.Height {
 // in the archive, and removes the segments that hold nothing else. Pruned heights are not missing.
 // Calling it again completes an interrupted removal.
 func (s *Store) Prune(lastHeight types.Height) error {
-	firstNeededSegment, err := s.appendPruneRecord(lastHeight)
+	needed, mixedSegments, err := s.appendPruneRecord(lastHeight)
 	if err == nil {
 		err = s.Sync()
 	}
@@ -28,40 +29,48 @@ func (s *Store) Prune(lastHeight types.Height) error {
 	}
 	segments, _, err := s.log.listSegments()
 	for _, segment := range segments {
-		if segment < firstNeededSegment {
+		if !needed.Contains(types.Height(segment)) {
 			err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.log.getSegmentPath(segment)))
 		}
+	}
+	for _, mixed := range mixedSegments {
+		err = errors.Join(err, s.compactSegment(mixed))
 	}
 	return err
 }
 
-func (s *Store) appendPruneRecord(lastHeight types.Height) (firstNeededSegment uint32, err error) {
+// appendPruneRecord returns the numbers of the segments that must stay, and those among them that may need compaction.
+func (s *Store) appendPruneRecord(lastHeight types.Height) (needed RangeSet, mixedSegments []mixedSegment, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if lastHeight >= s.state.tip {
-		return 0, fmt.Errorf("prune up to height %d: the tip is %d", lastHeight, s.state.tip)
+		return nil, nil, fmt.Errorf("prune up to height %d: the tip is %d", lastHeight, s.state.tip)
 	}
 	if _, err := s.log.appendRecord(pruneRecord, appendHeight(nil, lastHeight)); err != nil {
-		return 0, err
+		return nil, nil, err
 	}
+	mixedSegments = s.state.listMixedSegments(lastHeight)
 	s.state.pruneHeights(lastHeight)
-	// Recovery falls back to the previous segment if the checkpoint of the active one is damaged.
-	return s.state.getFirstNeededSegment(s.log.segment - 1), nil
+	return s.state.listNeededSegments(s.log.segment), mixedSegments, nil
 }
 
-// getFirstNeededSegment returns the lowest segment that the state refers to, or limit if that is lower.
-func (s *logState) getFirstNeededSegment(limit uint32) uint32 {
-	for _, sealed := range s.index.extents {
-		limit = min(limit, sealed.firstSegment)
-	}
+// listNeededSegments returns the numbers of the segments that the state refers to. A height can have records in each segment from
+// its firstSegment to that of its entry.
+func (s *logState) listNeededSegments(activeSegment uint32) (needed RangeSet) {
+	// Recovery falls back to the previous segment if the checkpoint of the active one is damaged.
+	firstUnsealed := max(activeSegment-1, 1)
 	for _, entry := range s.index.activeEntries {
-		limit = min(limit, entry.firstSegment)
+		firstUnsealed = min(firstUnsealed, entry.firstSegment)
 	}
 	for _, stored := range s.candidates {
-		limit = min(limit, stored.firstSegment)
+		firstUnsealed = min(firstUnsealed, stored.firstSegment)
 	}
 	for _, slice := range s.pendingSlices {
-		limit = min(limit, slice.segment)
+		firstUnsealed = min(firstUnsealed, slice.segment)
 	}
-	return limit
+	needed.AddRange(Range{types.Height(firstUnsealed), math.MaxUint32})
+	for _, sealed := range s.index.extents {
+		needed.AddRange(Range{types.Height(sealed.firstSegment), types.Height(sealed.segment)})
+	}
+	return needed
 }

@@ -50,3 +50,45 @@ func TestCrashAtEveryWriteOfPruneKeepsRetainedHeights(t *testing.T) {
 		}
 	}
 }
+
+// createBackfilledLog returns the log of a state sync to height 40, in which every four older heights follow a new one, up to 50.
+func createBackfilledLog(t *testing.T) (*crashfs.FS, *Store) {
+	fileSystem := crashfs.New()
+	store := openStore(t, fileSystem, smallSegmentBytes)
+	requireNoError(t, store.ResetTip(getTestChain()[40].Commit))
+	for height := types.Height(40); height > 0; height-- {
+		requireNoError(t, errors.Join(store.Backfill(getTestChain()[height]), store.Sync()))
+		if height%4 == 0 {
+			requireNoError(t, appendHeights(store, store.GetTip()+1, new(progress)))
+		}
+	}
+	return fileSystem, store
+}
+
+func TestPruningFreesTheSegmentsOfBackfilledHeights(t *testing.T) {
+	fileSystem, store := createBackfilledLog(t)
+	initialBytes, durable := fileSystem.GetUsedBytes(), progress{}
+	for step := range types.Height(10) {
+		requireNoError(t, errors.Join(appendHeights(store, 51+step, &durable), store.Prune(4*step+4)))
+		requireDurable(t, openStore(t, fileSystem.Clone(), smallSegmentBytes), durable)
+	}
+	if usedBytes := fileSystem.GetUsedBytes(); usedBytes > initialBytes*4/5 {
+		t.Fatalf("the log has %d bytes for 20 heights, and had %d for 50", usedBytes, initialBytes)
+	}
+}
+
+func TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights(t *testing.T) {
+	base, _ := createBackfilledLog(t)
+	for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
+		fileSystem := base.Clone()
+		store := openStore(t, fileSystem, smallSegmentBytes)
+		fileSystem.CrashAtWrite(crashIndex)
+		isComplete = true
+		for lastHeight := types.Height(4); lastHeight <= 36; lastHeight += 4 {
+			isComplete = isComplete && store.Prune(lastHeight) == nil
+		}
+		for seed := range uint64(2) {
+			requireDurable(t, openStore(t, fileSystem.Crash(seed), smallSegmentBytes), progress{50, 50})
+		}
+	}
+}

@@ -87,7 +87,10 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	store := &Store{fileSystem: fileSystem, directory: directory, options: options, lock: lock, state: newLogState(), cancelSnapshot: func() {}}
+	store := &Store{
+		fileSystem: vfs.RecreatingFS{FS: fileSystem}, directory: directory, options: options, lock: lock, state: newLogState(), cancelSnapshot: func() {},
+	}
+	// The loss of the log's directory must stop the writes.
 	store.log = &segmentLog{
 		fileSystem: fileSystem, directory: filepath.Join(directory, logDirectoryName), segmentBytes: options.SegmentBytes,
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -339,5 +341,17 @@ func BenchmarkReopenTinyStore(b *testing.B) {
 	for b.Loop() {
 		fileSystem = fileSystem.CrashLosingUnsynced()
 		openStore(b, fileSystem, 0)
+	}
+}
+
+func TestSnapshotIsSavedAfterTheRemovalOfItsDirectory(t *testing.T) {
+	directory := t.TempDir()
+	store, err := Open(vfs.OS{}, directory, Options{})
+	requireNoError(t, err)
+	defer store.Close()
+	requireNoError(t, errors.Join(appendHeights(store, 1, new(progress)), os.RemoveAll(filepath.Join(directory, snapshotDirectoryName))))
+	requireNoError(t, store.SaveSnapshot(1, bytes.NewReader([]byte("state"))))
+	if heights, err := store.ListSnapshots(); err != nil || len(heights) != 1 {
+		t.Fatalf("the snapshots are %v and the error %v, expected one", heights, err)
 	}
 }

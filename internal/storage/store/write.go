@@ -122,9 +122,14 @@ func (s *Store) appendCommit(commit *Commit, getBody func() (candidate, error)) 
 	if err != nil {
 		return err
 	}
+	return s.appendCommitRecord(commit, body)
+}
+
+// appendCommitRecord requires s.mutex.
+func (s *Store) appendCommitRecord(commit *Commit, body candidate) error {
 	commitLocation, err := s.log.appendRecord(commitRecord, (&storedCommit{Commit: *commit, block: body.block}).encode())
 	if err == nil {
-		s.state.addCommit(height, commitLocation, body)
+		s.state.addCommit(commit.GetHeight(), commitLocation, body)
 	}
 	return err
 }
@@ -134,6 +139,11 @@ func (s *Store) appendCommit(commit *Commit, getBody func() (candidate, error)) 
 func (s *Store) AppendConfirm(height types.Height, confirm types.Aggregate) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.appendConfirm(height, confirm)
+}
+
+// appendConfirm requires s.mutex.
+func (s *Store) appendConfirm(height types.Height, confirm types.Aggregate) error {
 	confirmLocation, err := s.log.appendRecord(confirmRecord, storedConfirm{height: height, aggregate: confirm}.encode())
 	if err != nil {
 		return err
