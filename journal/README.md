@@ -94,6 +94,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The block log and its syncs](log-sync.md)
 - [The archive](archive.md). Continued in [firm-archive](firm-archive.md)
 - [One archive for each firm](firm-archive.md)
+- [One list of an archive's objects, and damage reports](archive-object-list.md)
+- [Freeing the log files of backfilled heights](log-compaction.md)
 - [The speed of `archive verify`](archive-verify.md)
 - [Statements are lists of positions](statement-lists.md)
 - [Statements, past balances and the feed](queries.md). **Partly superseded** by [statement-lists](statement-lists.md) and [feed-throughput](feed-throughput.md)

@@ -129,7 +129,7 @@ func TestOfferThatIsNeverServedDelaysTheFirstBlockForABoundedTime(t *testing.T) 
 	cluster := startSnapshotCluster(t, 1, 10)
 	node := cluster.startNode(3, nil)
 	node.stateSync.beginStateSync()
-	cluster.waitUntil(maxCatchUpSuspension+2*time.Second, "the first block", func() bool { return node.getTip() > 0 })
+	cluster.waitUntil(maxFirstSnapshotWait+2*time.Second, "the first block", func() bool { return node.getTip() > 0 })
 	cluster.waitUntil(10*time.Second, "catch-up beside a download that never ends", node.isAtTip)
 }
 

@@ -77,6 +77,7 @@ func (s *stateSync) isWaitingForFirstSnapshot() bool {
 
 func (s *stateSync) beginStateSync() {
 	s.isActive, s.startTip, s.startTime = true, s.local.getTip(), s.config.Loop.GetMonotonicTime()
+	s.config.Loop.PostAfter(maxCatchUpSuspension, s.advanceSync)
 }
 
 func (s *stateSync) collectSnapshotOffers() {

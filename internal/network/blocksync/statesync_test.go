@@ -118,10 +118,10 @@ func TestPeersCannotKeepTheOfferOldForEver(t *testing.T) {
 }
 
 func TestSnapshotThatNeverArrivesLeavesTimeToResumeCommits(t *testing.T) {
-	const resumeTimeout = 5 * time.Second
 	cluster := startSnapshotCluster(t, 1, 10)
 	node := cluster.startNode(3, nil)
 	cluster.requireNoError(node.applyBlock(cluster.history[0].Block, cluster.history[0].Certificate))
 	node.stateSync.beginStateSync()
-	cluster.waitUntil(resumeTimeout-time.Second, "catch-up beside a download that never ends", node.isAtTip)
+	// Commits must resume within 5 s.
+	cluster.waitUntil(2500*time.Millisecond, "catch-up beside a download that never ends", func() bool { return node.getTip() > 2 })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -78,5 +79,21 @@ func TestObjectIDSurvivesItsEncoding(t *testing.T) {
 		if encoded := id.encode(); encoded > types.MaxExactInteger || decodeObjectID(encoded) != id {
 			t.Errorf("%+v is encoded as %d, which decodes as %+v", id, encoded, decodeObjectID(encoded))
 		}
+	}
+}
+
+func TestVerifyToAHeightChecksTheLegacyShards(t *testing.T) {
+	id := referencelog.ID{Firm: 1, IsLegacy: true}
+	generated := &testChain{Generator: historygen.New(historygen.Options{Protocol: types.Protocol3}), heights: []*historygen.Height{nil}}
+	for range 3 {
+		generated.heights = append(generated.heights, generated.CommitBatches())
+	}
+	n := generated.openNode(t, crashfs.New(), nil, Settings{SegmentHeights: 1}).appendHeights(3)
+	n.archiver.ReferenceLogs = memoryLogs{id: generateLog(id, 1)}
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{ToHeight: 1}))
+	requireNoError(t, n.fileSystem.Remove("archive/"+getShardName(id, 0)))
+	if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{ToHeight: 1}); !errors.Is(err, errMissingObject) {
+		t.Fatalf("the verification returned %v, expected %v", err, errMissingObject)
 	}
 }

@@ -222,7 +222,7 @@ func TestDirectoryThatIsRemovedWhileItIsOpenIsRebuilt(t *testing.T) {
 	config := c.getConfig(nil)
 	config.FS, config.Directory = vfs.OS{}, filepath.Join(t.TempDir(), "index", "references")
 	tables := &steppedTables{follower: follower{Tables: newTables(config)}}
-	defer tables.closeFiles()
+	defer func() { requireNoError(t, tables.closeFiles()) }()
 	requireNoError(t, tables.loadManifest())
 	c.requireComplete(tables)
 	requireNoError(t, errors.Join(tables.saveManifest(), os.RemoveAll(filepath.Dir(config.Directory))))

@@ -28,6 +28,8 @@ type Options struct {
 	AccountCount int
 	// Parameters defaults to types.NewDefaultParameters.
 	Parameters types.Parameters
+	// Protocol is that of chaintest.Options.
+	Protocol types.ProtocolVersion
 	// UsesBLS selects real signatures instead of modelscheme.
 	UsesBLS bool
 	// SigningInterval limits valid certificates to its multiples and to cutoff heights, which makes a long
@@ -60,7 +62,7 @@ func New(options Options) *Generator {
 		accounts[index] = types.Account{ID: types.AccountID(index), Firm: types.FirmID(index % FirmCount), Asset: chaintest.USD, Balance: 1 << 36}
 	}
 	g := &Generator{
-		Fixture: chaintest.NewFixture(chaintest.Options{FirmCount: FirmCount, Accounts: accounts, Parameters: options.Parameters}),
+		Fixture: chaintest.NewFixture(chaintest.Options{FirmCount: FirmCount, Accounts: accounts, Parameters: options.Parameters, Protocol: options.Protocol}),
 		Scheme:  modelscheme.Scheme{}, random: rand.New(rand.NewPCG(1, 2)), signingInterval: cmp.Or(options.SigningInterval, 1),
 	}
 	g.zipf = rand.NewZipf(g.random, 1.01, 10, uint64(len(accounts)-1))
