@@ -88,7 +88,7 @@ for name in v000 v001 v004; do
   wait_until_ready "$name"
 done
 follower_port=$(node -e 'const server = require("net").createServer().listen(0, "127.0.0.2", () => { console.log(`${server.address().port}`); server.close() })')
-"$old" follower init --home follower --genesis "$genesis" --accounts-file "$devnet/accounts.bin" --node-key "$devnet/auditor.key" \
+"$new" follower init --home follower --genesis "$genesis" --accounts-file "$devnet/accounts.bin" --node-key "$devnet/auditor.key" \
   --set "peer.listen_address=127.0.0.2:$follower_port" --set "api.listen_address=127.0.0.3:$follower_port" \
   --set "metrics.listen_address=127.0.0.4:$follower_port" >/dev/null
 wait_for_height v000 125 # A snapshot must be 100 heights ahead.

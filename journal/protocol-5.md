@@ -28,6 +28,8 @@ These other open bugs were examined for a need of a rule. Protocol 5 can still t
 | Adjacent commits name nobody | No: `parent` is a member of a proof file |
 | A backdated block uses an expired mandate | No: a rule for prevotes, like that for deadlines |
 | Censorship and false demotions | No: complaints and offers are not executed. A change of the penalties would be one |
+| Complaints beyond the limit of a third still double a firm's penalty (a lead, without a case) | Yes: penalties are replicated |
+| A revoked key's unapproved rows keep their reservations until they are cancelled or expire (a lead) | Yes, to end them unasked; the review could |
 | A copied version 1 batch reads as a repeat | Yes, to refuse version 1. That would break every program that still signs it, so it stays |
 | The mirror of a settled post settles again | Yes, but no rule can tell it from an honest repeat of the same legs. Trade ids do |
 | One key pays twice the daily threshold around midnight | Yes, a sliding window. The documented rule is the UTC day |
@@ -51,3 +53,35 @@ Release 0.5.0 advises an entry in `completed_upgrades` at the stop, with which i
 | **Vote for one with a polka, or from round 8 on** | Chosen. With an upgraded quorum, eight proposers in a row must fail first. Without one, the chain continues in protocol 4, and the firms vote again |
 
 A name that starts with `protocol-5` is refused only in protocol 5. Release 0.5.0 accepts that proposal, so a refusal in protocol 4 would not replay.
+
+The first test of the switch in the simulator expected protocol 5 after every stop. With 333 seeds, two failed: their faults ended eight rounds at the stop, and a faulty proposer then passed it unmarked.
+That is the price of the choice, so the test now requires protocol 5 below round 8. A fallback only after firms with a third of the power have proposed unmarked blocks would close that gap. It was
+not built: it needs a turn of nearly each such firm, so the stall that it ends could last minutes, whereas a cancelled upgrade costs one vote.
+
+## Measurements
+
+`.ci/upgrade-protocol-5.sh` runs seven validators with blocks of 200 ms, on a busy machine. A client of 0.5.0 submits files of 500 rows, one after another. The table has the longest time between two settled files, in ms.
+
+| Step | Three runs |
+|---|---|
+| Two validators are replaced, and both releases are needed for each block | 407, 772, 473 |
+| The stop, with 43% upgraded and the rest following the advice of 0.5.0 | 431, 742, 431 |
+| Two more are replaced | 457, 669, 594 |
+| The stop, with 87% upgraded | 525, 554, 602 |
+
+The first run later hung in `trade affirm`, which was not fixed yet. `BenchmarkQueues` ran alternately on 0.5.0 and on protocol 5, while other tests used the same cores. Medians for a block of 15,000 rows, in ms:
+
+| Rows | Slices, 0.5.0 | Slices, protocol 5 | Finish, 0.5.0 | Finish, protocol 5 |
+|---|---|---|---|---|
+| Plain | 10.6, 11.4, 11.0 | 10.8, 11.6, 11.4 | 7.7, 7.6, 12.2 | 7.1, 8.8, 20.6 |
+| 30% wait | 33.1, 37.1, 37.2 | 32.8, 37.2, 36.6 | 40.0, 42.3, 47.8 | 38.1, 48.2, 56.3 |
+
+The slices cost 2 to 4% more at most. The finish varied more between runs than between releases, and was slower in protocol 5 in two of three; repeat that on an idle machine.
+
+## What remains
+
+- Not measured: the upgrade with 200 validators, and a replay of blocks that are full of evidence, which now verifies it.
+- Not tested with real processes: a power loss at the stop. The simulator's random faults cover it, and the check kills the quorum right after the stop.
+- In a block of protocol 4 without batches, a peer can still [list an expired post as an expired group](bugs/regrouped-results-hide-feed-entries.md).
+- Before the stop, nothing keeps a restored key from reviving its approvals.
+- The rules in the second table that say "Yes". Rules may be added to protocol 5 until it is released; each needs its branch in the ledger model.

@@ -116,13 +116,18 @@ func (s *Supervisor) runPreviousRelease(ctx context.Context, completedUpgrades [
 	if err != nil {
 		return err
 	}
-	arguments := []string{"node", "--home", s.Home.Directory}
-	for _, override := range append(slices.Clone(s.Overrides), "completed_upgrades="+string(upgradeList)) {
-		arguments = append(arguments, "--set", override)
+	runNode := func(ctx context.Context) error {
+		return runInPreviousHome(s.Home, append(slices.Clone(s.Overrides), "completed_upgrades="+string(upgradeList)), func(directory string, overrides []string) error {
+			arguments := []string{"node", "--home", directory}
+			for _, override := range overrides {
+				arguments = append(arguments, "--set", override)
+			}
+			return s.runProcess(ctx, arguments)
+		})
 	}
 	debug.FreeOSMemory() // Of this release's state.
 	var progress progressMonitor
-	isCanceled, err := runUntil(ctx, func(ctx context.Context) error { return s.runProcess(ctx, arguments) }, func(ctx context.Context) bool {
+	isCanceled, err := runUntil(ctx, runNode, func(ctx context.Context) bool {
 		if health.IsServing(ctx, s.Home.Config.Metrics.ListenAddress) {
 			return false
 		}

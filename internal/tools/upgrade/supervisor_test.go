@@ -2,6 +2,9 @@ package upgrade
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -69,5 +73,28 @@ func TestPreviousReleaseIsReplacedOnlyIfItStaysBehindAtOneHeight(t *testing.T) {
 		if actual := monitor.isCatchUpStalled(&health.Report{Explanation: step.explanation, Height: step.height}, now); actual != step.expected {
 			t.Errorf("step %d: isCatchUpStalled is %v, expected %v", index, actual, step.expected)
 		}
+	}
+}
+
+func TestPreviousReleaseGetsAConfigWithoutLaterKeys(t *testing.T) {
+	home := &config.Home{Directory: t.TempDir()}
+	settings := config.NewValidatorDefault("v000")
+	chaintest.Must(0, settings.WriteFile(filepath.Join(home.Directory, config.FileName)))
+	home.Config = chaintest.Must(config.LoadConfig(home.Directory, "data_directory=other"))
+	var previousDirectory string
+	chaintest.Must(0, runInPreviousHome(home, []string{"data_directory=other", "name=v001"}, func(directory string, overrides []string) error {
+		previousDirectory = directory
+		text := string(chaintest.Must(os.ReadFile(filepath.Join(directory, config.FileName))))
+		if laterKey := regexp.MustCompile("signer_mark_file|prune_statements|retain_heights").FindString(text); laterKey != "" {
+			t.Errorf("the config for release 0.4.0 has the key %s", laterKey)
+		}
+		converted, err := config.LoadConfig(directory, overrides...)
+		if converted.Name != "v001" || converted.DataDirectory != home.Config.DataDirectory || converted.ValidatorKeyFile != home.Config.ValidatorKeyFile {
+			t.Errorf("the config for release 0.4.0 is %+v, expected the name v001 and the paths of %+v", converted, home.Config)
+		}
+		return err
+	}))
+	if _, err := os.Stat(previousDirectory); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the temporary home gives the error %v, expected that it is removed", err)
 	}
 }
