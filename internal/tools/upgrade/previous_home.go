@@ -94,7 +94,7 @@ func runInPreviousHome(home *config.Home, overrides []string, run func(directory
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory) //nolint:errcheck // It holds only the copy.
+	defer os.RemoveAll(directory)
 	if err := os.WriteFile(filepath.Join(directory, config.FileName), text, 0o600); err != nil {
 		return err
 	}
