@@ -86,6 +86,10 @@ type inbox struct {
 	firmBytes map[string]int
 	byteCount int
 
+	// No lane could be selected shortly before nextScanTime. newLanes were created since.
+	nextScanTime time.Duration
+	newLanes     []*lane
+
 	// verifying holds the items of the jobCount running jobs.
 	verifying linkedList[item]
 	jobCount  int
@@ -128,6 +132,7 @@ func (m *Mempool) pushItem(sender *source, tree overlay.Tree, bundle broadcast.B
 		owner = &lane{laneKey: key, source: sender}
 		sender.lanesByKey[key] = owner
 		sender.lanes.pushBack(owner, &owner.link)
+		m.inbox.newLanes = append(m.inbox.newLanes, owner)
 	}
 	if !sender.link.isLinked() {
 		m.inbox.active.pushBack(sender, &sender.link)

@@ -22,6 +22,8 @@ const (
 	lookaheadDivisor = 4
 	// The roots of all trees together relay relayedBlockCount blocks of uncommitted bundles.
 	relayedBlockCount = 3
+	// scanInterval bounds how late messages notice that a mute has ended, or that the roles have changed.
+	scanInterval = 20 * time.Millisecond
 	// maxHeightsAhead is how far above this node's last commit a received batch's checked height may be.
 	maxHeightsAhead = 4
 	// A malformed bundle or an invalid signature mutes a source that has verified what it sends for mutePeriod.
@@ -56,7 +58,7 @@ func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 	for _, bundle := range message.bundles {
 		m.pushItem(sender, message.tree, bundle)
 	}
-	m.startVerification()
+	m.verifyNewItems()
 }
 
 // HandlePooledBundles implements broadcast.Listener.
@@ -70,7 +72,7 @@ func (m *Mempool) HandlePooledBundles(peer transport.PeerID, tree overlay.Tree, 
 			m.handleEcho(known, tree)
 		}
 	}
-	m.startVerification()
+	m.verifyNewItems()
 }
 
 // HandleOfferedBundles implements broadcast.Listener.
@@ -89,7 +91,7 @@ func (m *Mempool) HandleOfferedBundles(peer transport.PeerID, bundles []broadcas
 			m.pushItem(sender, noTree, bundle)
 		}
 	}
-	m.startVerification()
+	m.verifyNewItems()
 }
 
 func (m *Mempool) markOffered(offered *entry) {
@@ -98,9 +100,21 @@ func (m *Mempool) markOffered(offered *entry) {
 	m.store.offered.pushBack(offered, &offered.offerLink)
 }
 
+// verifyNewItems is startVerification after a message. That makes no space, so the lanes that wait are visited only every scanInterval.
+func (m *Mempool) verifyNewItems() {
+	if m.getNow() < m.inbox.nextScanTime {
+		if isSelected := m.newLaneFilter(); isSelected == nil || !slices.ContainsFunc(m.inbox.newLanes, isSelected) {
+			m.inbox.newLanes = nil
+			return
+		}
+	}
+	m.startVerification()
+}
+
 // startVerification verifies the items that this node has a use for. Items accumulate while the jobs run, so the jobs grow,
 // and get cheaper for each signature, with the load.
 func (m *Mempool) startVerification() {
+	m.inbox.nextScanTime, m.inbox.newLanes = 0, nil
 	for m.inbox.jobCount < m.config.Machine.GetJobCount() && m.inbox.active.getFront() != nil {
 		isSelected := m.newLaneFilter()
 		if isSelected == nil {
@@ -108,6 +122,7 @@ func (m *Mempool) startVerification() {
 		}
 		items := m.inbox.takeItems(m.getJobBytes(), isSelected, m.chargePull)
 		if len(items) == 0 {
+			m.inbox.nextScanTime = m.getNow() + scanInterval
 			return
 		}
 		for _, taken := range items {

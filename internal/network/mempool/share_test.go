@@ -189,3 +189,22 @@ func TestBacklogOfASaturatedNetworkIsNotCopiedToProposers(t *testing.T) {
 		t.Errorf("the entry node sent %d messages to proposers", directCount)
 	}
 }
+
+// A visit of a lane allocates, because it moves the lane to the end of its list.
+func TestMessageVisitsNoLaneThatWaitsAlready(t *testing.T) {
+	const senderCount = 500
+	cluster := newSlowCluster(t)
+	root, bundles := cluster.findRoot(0), encodeBundles(newBundles(1, 0, 0, 2*senderCount, 100)...)
+	sendNext := func() {
+		payload, _ := encodeForwardMessage(0, bundles[:1])
+		root.HandleMessage(transport.PeerID{byte(len(bundles) % senderCount), byte(len(bundles) % senderCount >> 8)}, payload)
+		bundles = bundles[1:]
+	}
+	for range senderCount + senderCount/2 {
+		sendNext()
+		cluster.scheduler.RunFor(time.Millisecond)
+	}
+	if laneCount, allocationCount := root.inbox.active.elements.Len(), testing.AllocsPerRun(100, sendNext); laneCount < senderCount/2 || allocationCount > 100 {
+		t.Errorf("a message took %.0f allocations beside %d waiting lanes, expected at most 100 beside at least %d", allocationCount, laneCount, senderCount/2)
+	}
+}
