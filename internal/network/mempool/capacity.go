@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
@@ -25,6 +26,10 @@ const (
 	sampleDecay = 0.75
 	// Without measurements a node assumes limits.Machine.GetInitialWork. That counts as priorWeight blocks.
 	priorWeight = 1.0 / 64
+	// Only the wait for a block's data shows that entry nodes send more than the links carry. It has other causes too, which smaller
+	// blocks do not remove. So a height counts at most maxWaitPeriods of it, and it leaves the budget at throughputFactor times the
+	// best throughput of throughputHeightCount heights. See journal/outage-recovery.md.
+	maxWaitPeriods, throughputFactor, throughputHeightCount = 2, 2, 16
 )
 
 // getCost returns the work of bundle, or more if it takes a larger part of a block's bytes or signatures. So bundles whose
@@ -41,8 +46,7 @@ func getCost(bundle *types.Bundle, parameters *types.Parameters) types.Work {
 		scaleToWork(signatureCount, parameters.MaxBlockSignatures))
 }
 
-// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice. A wait
-// for data is no such time: smaller blocks would not shorten it, but age the bundles. See journal/outage-recovery.md.
+// capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice.
 type capacityMeter struct {
 	activeCount int
 	updateTime  time.Duration
@@ -52,6 +56,11 @@ type capacityMeter struct {
 	jobTime, serialTime time.Duration
 	// fixedSecondsSum is the part of secondsSum that is not attributed to costSum.
 	costSum, secondsSum, fixedSecondsSum float64
+	// waitSeconds is the wait for data since commitTime, and waitSecondsSum that of the heights before.
+	waitSeconds, waitSecondsSum float64
+	commitTime                  time.Duration
+	// throughputs holds the cost that each of the last heights has committed in a period.
+	throughputs [throughputHeightCount]float64
 }
 
 // addActivity records that delta checks have started, or ended if it is negative.
@@ -77,21 +86,28 @@ func (c *capacityMeter) addBlock(now time.Duration, cost types.Work, interval ti
 	fixedSeconds := (targetUtilization*getPeriod(interval) - seconds) * fixedUtilization / (targetUtilization - fixedUtilization)
 	c.fixedSecondsSum = sampleDecay*c.fixedSecondsSum + min(max(fixedSeconds, 0), (1-minTimeWeight)*seconds)
 	c.costSum, c.secondsSum = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+seconds
+	c.waitSecondsSum, c.waitSeconds = sampleDecay*c.waitSecondsSum+c.waitSeconds, 0
+	copy(c.throughputs[1:], c.throughputs[:])
+	c.throughputs[0], c.commitTime = float64(cost)/max((now-c.commitTime).Seconds()/getPeriod(interval), 1), now
 	c.lastBusyTime, c.busyTime, c.jobTime, c.serialTime = c.busyTime, 0, 0, 0
 }
 
 // getPeriod returns the seconds that a height offers for checks.
 func getPeriod(interval time.Duration) float64 { return max(interval, minPeriod).Seconds() }
 
-// isSaturated reports whether this node was busy for more than half of the recent block intervals.
+// isSaturated reports whether this node was busy, or waited for data, for more than half of the recent block intervals.
 func (c *capacityMeter) isSaturated(parameters *types.Parameters) bool {
-	return 2*(1-sampleDecay)*c.secondsSum > getPeriod(parameters.GetBlockInterval())
+	return 2*(1-sampleDecay)*(c.secondsSum+c.waitSecondsSum+c.waitSeconds) > getPeriod(parameters.GetBlockInterval())
 }
 
 // getBudget returns the cost that this node can check in a block interval.
 func (c *capacityMeter) getBudget(parameters *types.Parameters, machine limits.Machine) types.Work {
-	blockCount := (c.secondsSum - c.fixedSecondsSum) / (targetUtilization * getPeriod(parameters.GetBlockInterval()))
-	budget := (c.costSum + priorWeight*float64(min(uint64(parameters.MaxBlockWork), machine.GetInitialWork()))) / (blockCount + priorWeight)
+	cost := c.costSum + priorWeight*float64(min(uint64(parameters.MaxBlockWork), machine.GetInitialWork()))
+	getBlockCost := func(seconds float64) float64 {
+		return cost / (seconds/(targetUtilization*getPeriod(parameters.GetBlockInterval())) + priorWeight)
+	}
+	workSeconds := c.secondsSum - c.fixedSecondsSum
+	budget := min(getBlockCost(workSeconds), max(getBlockCost(workSeconds+c.waitSecondsSum+c.waitSeconds), throughputFactor*slices.Max(c.throughputs[:])))
 	return min(max(types.Work(budget), minBudget), parameters.MaxBlockWork)
 }
 
@@ -129,4 +145,11 @@ func (m *Mempool) HandleCheckTimes(jobTime, serialTime time.Duration) {
 	defer m.mutex.Unlock()
 	m.meter.jobTime += jobTime
 	m.meter.serialTime += serialTime
+}
+
+// HandleDataWait reports that a proposed block has lacked parts for duration.
+func (m *Mempool) HandleDataWait(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.meter.waitSeconds = min(m.meter.waitSeconds+duration.Seconds(), maxWaitPeriods*getPeriod(m.view.Parameters.GetBlockInterval()))
 }

@@ -113,6 +113,12 @@ func (a *Assembler) HasAllParts(payloadHash types.Hash) bool {
 func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []types.Hash) {
 	a.postAtHeight(position.Height, func(work *heightWork) {
 		if position.Round > work.round {
+			// One proposer can withhold its parts, so a wait in vain counts only from the second round.
+			if work.round > 0 {
+				for _, entry := range work.loads {
+					a.reportDataWait(entry)
+				}
+			}
 			work.round, work.stream = position.Round, newStream()
 			work.isStreamIgnored = a.config.Evidence.HasOverdueEvidence(work.view)
 			work.loads = slices.DeleteFunc(work.loads, func(entry *load) bool { return slices.Contains(droppedBlocks, entry.payloadHash) })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -21,6 +22,8 @@ type load struct {
 	// block is set once all parts are decoded, and check once the verdict is reported.
 	block *types.Block
 	check *consensus.BlockCheck
+	// waitStartTime is 0 once all parts have arrived.
+	waitStartTime time.Duration
 }
 
 func (w *heightWork) findLoad(payloadHash types.Hash) *load {
@@ -34,7 +37,7 @@ func (a *Assembler) startLoad(work *heightWork, manifest *types.Manifest) {
 	payloadHash := manifest.Header.Payload.GetHash()
 	switch entry := work.findLoad(payloadHash); {
 	case entry == nil:
-		work.loads = append(work.loads, &load{manifest: manifest, payloadHash: payloadHash, run: a.claimRun(work, manifest.SliceHashes)})
+		work.loads = append(work.loads, &load{manifest: manifest, payloadHash: payloadHash, run: a.claimRun(work, manifest.SliceHashes), waitStartTime: a.config.Loop.GetMonotonicTime()})
 	case entry.check != nil:
 		a.config.OnChecked(&manifest.Header, entry.block, *entry.check)
 	}
@@ -52,6 +55,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 	}
 	if !slices.ContainsFunc(getPartHashes(entry.manifest), func(hash types.Hash) bool { return work.parts[hash] == nil }) {
 		a.receivedPayload.Store(&entry.payloadHash)
+		a.reportDataWait(entry)
 	}
 	for _, hash := range hashes[len(entry.run.slices):] {
 		if received := work.parts[hash]; received != nil {
@@ -153,4 +157,11 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 		}
 	}
 	a.config.OnChecked(&entry.manifest.Header, entry.block, *entry.check)
+}
+
+func (a *Assembler) reportDataWait(entry *load) {
+	if entry.waitStartTime > 0 {
+		a.config.Mempool.HandleDataWait(a.config.Loop.GetMonotonicTime() - entry.waitStartTime)
+		entry.waitStartTime = 0
+	}
 }

@@ -25,14 +25,14 @@ func TestBlockWithAnOmittedBundleEndsAsSoonAsThePaceAllows(t *testing.T) {
 	}
 }
 
-func TestLatePartsLeaveTheBudgetAsItIs(t *testing.T) {
+func TestLatePartsShrinkTheBudget(t *testing.T) {
 	h := newHarness()
 	slice, initialBudget := h.newSlice("a", 1), h.mempool.GetStatistics().BlockBudget
 	h.load(slice)
 	if h.scheduler.RunFor(500 * time.Millisecond); h.mempool.GetStatistics().BlockBudget != initialBudget {
 		t.Error("a part that is only withheld has changed the budget")
 	}
-	if h.stream(0, slice); h.mempool.GetStatistics().BlockBudget != initialBudget {
-		t.Errorf("the budget is %d after the late part, expected %d", h.mempool.GetStatistics().BlockBudget, initialBudget)
+	if h.stream(0, slice); h.mempool.GetStatistics().BlockBudget > initialBudget/10 {
+		t.Errorf("the budget is %d after the late part, and was %d", h.mempool.GetStatistics().BlockBudget, initialBudget)
 	}
 }
