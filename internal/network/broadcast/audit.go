@@ -25,25 +25,31 @@ const (
 	omissionFactor = 2
 	// A height that lasts stallIntervals on this node is a stall.
 	stallIntervals = 3
+	// After it the entry nodes have little credit, so an honest parent may have no new bundle to send. One that still relays
+	// signed parts is excused for stallGraceHeights, but only after the first of a series of stalls.
+	stallGraceHeights = 3
 )
 
 // stallDetector finds the heights in which this node may have missed bundles that the parents have relayed, and will not repeat.
 type stallDetector struct {
 	// heightStartTime is that of the current height. The last stall ended at endTime, with the entry into endHeight.
-	heightStartTime, endTime time.Duration
-	endHeight                types.Height
+	heightStartTime, endTime  time.Duration
+	endHeight, graceEndHeight types.Height
 }
 
 func (d *stallDetector) enterHeight(now time.Duration, view *schedule.View) {
 	if d.heightStartTime > 0 && now > d.heightStartTime+stallIntervals*max(view.Parameters.GetBlockInterval(), time.Second) {
+		if !d.isAfterStall(now, view.GetHeight()) {
+			d.graceEndHeight = view.GetHeight() + stallGraceHeights
+		}
 		d.endTime, d.endHeight = now, view.GetHeight()
 	}
 	d.heightStartTime = now
 }
 
 // isAfterStall reports whether a block can still hold bundles from a stall.
-func (s *Service) isAfterStall() bool {
-	return s.stall.endHeight > 0 && !IsExpired(s.getNow()-s.stall.endTime, s.getHeight()-s.stall.endHeight)
+func (d *stallDetector) isAfterStall(now time.Duration, height types.Height) bool {
+	return d.endHeight > 0 && !IsExpired(now-d.endTime, height-d.endHeight)
 }
 
 // blockAudit is what the parents owe of one committed block.
@@ -69,8 +75,10 @@ func (t *treeAudit) getMissingFraction() float64 {
 }
 
 // recordDelivery notes that the parent in tree has sent the bundle with key.
-func (s *Service) recordDelivery(tree overlay.Tree, key Key) {
-	s.trees[tree].lastBundleTime = s.getNow()
+func (s *Service) recordDelivery(tree overlay.Tree, key Key, isVerified bool) {
+	if s.trees[tree].lastBundleTime = s.getNow(); isVerified {
+		s.lastVerifiedTime = s.getNow()
+	}
 	for _, open := range s.audits {
 		delete(open.trees[tree].missingKeys, key)
 	}
@@ -158,9 +166,11 @@ func (s *Service) judgeParent(audit *blockAudit, tree overlay.Tree) {
 		return
 	}
 	switch {
+	case s.getHeight() < s.stall.graceEndHeight && !s.isParentSilent(tree):
+		return
 	case state.lastBundleTime < audit.startTime: // No load explains that, so several such parents do not excuse each other.
 		s.config.Overlay.AvoidParent(audited.parent)
-	case !s.isAfterStall() && audited.getMissingFraction() > omissionFactor*audit.getSharedFraction(audited.parent):
+	case !s.stall.isAfterStall(s.getNow(), s.getHeight()) && audited.getMissingFraction() > omissionFactor*audit.getSharedFraction(audited.parent):
 		s.config.Overlay.AvoidLateParent(audited.parent)
 	default:
 		return

@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // findChild returns a validator that is no root and no proposer, and has at least four distinct parents.
@@ -39,27 +40,31 @@ func (c *testCluster) omitBundles(child *testNode, period int, trees ...overlay.
 func TestParentIsLeftOnlyIfItDoesWorseThanTheOthers(t *testing.T) {
 	allTrees := []overlay.Tree{0, 1, 2, 3, 4, 5}
 	for name, test := range map[string]struct {
-		trees                []overlay.Tree
-		period               int
-		isAfterStall, isLeft bool
+		trees []overlay.Tree
+		// heightAfterStall counts from 1, and is 0 without a stall.
+		period, heightAfterStall int
+		isLeft                   bool
 	}{
-		"one omits a few":               {trees: allTrees[:1], period: 20, isLeft: true},
-		"two omit half":                 {trees: allTrees[:2], period: 2, isLeft: true},
-		"all omit half":                 {trees: allTrees, period: 2},
-		"all omit everything":           {trees: allTrees, period: 1, isLeft: true},
-		"one omits half after a stall":  {trees: allTrees[:1], period: 2, isAfterStall: true},
-		"one omits all after the stall": {trees: allTrees[:1], period: 1, isAfterStall: true, isLeft: true},
+		"one omits a few":              {trees: allTrees[:1], period: 20, isLeft: true},
+		"two omit half":                {trees: allTrees[:2], period: 2, isLeft: true},
+		"all omit half":                {trees: allTrees, period: 2},
+		"all omit everything":          {trees: allTrees, period: 1, isLeft: true},
+		"one omits half after a stall": {trees: allTrees[:1], period: 2, heightAfterStall: 1 + stallGraceHeights},
+		"one omits all after a stall":  {trees: allTrees[:1], period: 1, heightAfterStall: 1 + stallGraceHeights, isLeft: true},
+		"no new bundle after a stall":  {trees: allTrees[:1], period: 1, heightAfterStall: 1},
 	} {
 		cluster := newCluster(t, 64, simnet.NewLocalTopology())
-		if test.isAfterStall {
+		if test.heightAfterStall > 0 {
 			cluster.scheduler.RunFor(stallIntervals * time.Second)
 		}
-		cluster.enterHeight(2)
+		for offset := range types.Height(max(test.heightAfterStall, 1)) {
+			cluster.enterHeight(2 + offset)
+		}
 		child := cluster.findChild()
 		parent := child.config.Overlay.GetTopology().Parents[0]
 		cluster.omitBundles(child, test.period, test.trees...)
 		parts := cluster.streamBlock(10)
-		cluster.expectParts(time.Second, parts...)
+		cluster.expectParts(300*time.Millisecond, parts...)
 		cluster.commitParts(parts...)
 		cluster.scheduler.RunFor(time.Second)
 		if isLeft := child.config.Overlay.GetTopology().Parents[0] != parent; isLeft != test.isLeft || len(child.audits) > 0 {

@@ -88,6 +88,8 @@ type Service struct {
 	puller  puller
 	server  server
 	offers  offerState
+	// lastVerifiedTime is when a parent last sent a bundle that its root had verified.
+	lastVerifiedTime time.Duration
 	// audits holds those with a scheduled judgement.
 	audits []*blockAudit
 	stall  stallDetector

@@ -54,7 +54,7 @@ type missingBundle struct {
 	parts     []*partState
 	waiters   []transport.PeerID
 	notedTime time.Duration
-	// lastTarget was asked at requestTime, for paidBytes of the repair budget. It is the zero value before the first request.
+	// lastTarget, unless it is the zero value, was asked at requestTime. The repeats have taken paidBytes of the repair budget.
 	lastTarget  transport.PeerID
 	requestTime time.Duration
 	paidBytes   int

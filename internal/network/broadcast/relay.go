@@ -129,7 +129,7 @@ func (s *Service) storeBundles(source transport.PeerID, tree overlay.Tree, bundl
 	var answers peerGroups[Bundle]
 	for _, bundle := range bundles {
 		if tree != noTree {
-			s.recordDelivery(tree, bundle.Key)
+			s.recordDelivery(tree, bundle.Key, isVerified)
 		}
 		held := s.pool.entries[bundle.Key]
 		if held == nil {
