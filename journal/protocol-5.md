@@ -81,7 +81,7 @@ The slices cost 2 to 4% more at most. The finish varied more between runs than b
 ## What remains
 
 - Not measured: the upgrade with 200 validators, and a replay of blocks that are full of evidence, which now verifies it.
-- Not tested with real processes: a power loss at the stop. The simulator's random faults cover it, and the check kills the quorum right after the stop.
-- In a block of protocol 4 without batches, a peer can still [list an expired post as an expired group](bugs/regrouped-results-hide-feed-entries.md).
+- Not tested with real processes: a power loss at the stop. `TestChainMovesToProtocol5AcrossAPowerCutAtAnyTime` and the simulator's random faults cover it, and the check kills the quorum right after the stop.
+- On a chain that started before protocol 4, in a block of that protocol without batches, a peer can still [list an expired post as an expired group](bugs/regrouped-results-hide-feed-entries.md).
 - Before the stop, nothing keeps a restored key from reviving its approvals.
 - The rules in the second table that say "Yes". Rules may be added to protocol 5 until it is released; each needs its branch in the ledger model.

@@ -24,6 +24,16 @@ func (r *Results) getSaltDomain(batchIndex, index int) uint64 {
 
 func (r *Results) hasEffects() bool { return len(r.effects)+len(r.closing) > 0 }
 
+// DecodePeerResults is DecodeResults for data from a peer of the chain with genesis, which can decide more of the division: a chain
+// that has started in types.Protocol4 has no PendingGroup. The caller checks the root, and stores the result of Encode.
+func DecodePeerResults(genesis *types.Genesis, block *types.Block, data []byte) (*Results, error) {
+	results, err := DecodeResults(block, data)
+	if err == nil && genesis.Version >= uint8(types.Protocol4) && len(results.batches) == 0 {
+		results.setClosingIndex(0)
+	}
+	return results, err
+}
+
 // deriveDivision corrects the start of the closing step. The rows and actions of the block fix every other boundary.
 func (r *Results) deriveDivision() {
 	last := len(r.batches) - 1

@@ -54,19 +54,17 @@ func buildBlocksWithClosingSteps(fixture *chaintest.Fixture) (results []*chain.R
 
 func TestNoOtherDivisionOfResultsHasTheCertifiedRoot(t *testing.T) {
 	for _, protocol := range []types.ProtocolVersion{types.Protocol4, types.Protocol5} {
-		results := buildBlocksWithClosingSteps(chaintest.NewFixture(chaintest.Options{Protocol: protocol}))
-		if protocol == types.Protocol4 {
-			results = results[:len(results)-1] // Only a replay tells an expired post from an expired group of protocol 3.
-		}
-		for _, result := range results[2:] {
+		fixture := chaintest.NewFixture(chaintest.Options{Protocol: protocol})
+		for _, result := range buildBlocksWithClosingSteps(fixture)[2:] {
 			honest := result.Results.Encode()
 			if _, count := result.Results.GetClosingRange(); count < 2 {
 				t.Fatalf("the closing step of height %d has %d outcomes, expected at least 2", result.Block.GetHeight(), count)
 			}
 			for index := len(result.Results.GetBatches()); index <= result.Results.GetOutcomeCount(); index++ {
 				served := chaintest.Must(ledger.DecodeResults(result.Block, honest)).EncodeWithClosingIndex(index)
-				decoded := chaintest.Must(ledger.DecodeResults(result.Block, served))
-				isAccepted, mustBeAccepted := decoded.GetRoot() == result.Results.GetRoot(), protocol == types.Protocol4 || bytes.Equal(served, honest)
+				decoded := chaintest.Must(ledger.DecodePeerResults(fixture.Genesis, result.Block, served))
+				isAccepted := decoded.GetRoot() == result.Results.GetRoot()
+				mustBeAccepted := protocol == types.Protocol4 || len(result.Block.Slices) == 0 || bytes.Equal(served, honest)
 				if isAccepted != mustBeAccepted || (isAccepted && !bytes.Equal(decoded.Encode(), honest)) {
 					t.Errorf("protocol %d, height %d: with the closing step at %d, the root is accepted: %t, expected %t and only with the executed division",
 						protocol, result.Block.GetHeight(), index, isAccepted, mustBeAccepted)

@@ -165,7 +165,7 @@ func (b *backfill) fetchSlot(height types.Height) *backfillSlot {
 			if committed, err = b.local.verifyOldBlock(chunks, height); err != nil {
 				return err
 			}
-			return checkResultsRoot(committed)
+			return b.verifyResults(committed)
 		},
 		done: func(finished *download, err error) {
 			slot.isFinished, slot.download, slot.committed, slot.err = true, finished, committed, err

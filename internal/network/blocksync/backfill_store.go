@@ -25,12 +25,17 @@ func (c *localChain) verifyOldBlock(chunks [][]byte, height types.Height) (*stor
 	return &store.Committed{Commit: proven.commit, Block: proven.block, Confirm: proven.confirm}, proven.checkValidatorSet(&proven.commit.Header.Context)
 }
 
-func checkResultsRoot(committed *store.Committed) error {
-	results, err := ledger.DecodeResults(committed.Block, committed.Results)
-	if err == nil && results.GetRoot() != committed.NextContext.ResultsRoot {
+// verifyResults checks the root of the results of committed, and replaces them with their canonical encoding.
+func (b *backfill) verifyResults(committed *store.Committed) error {
+	results, err := ledger.DecodePeerResults(b.config.Genesis, committed.Block, committed.Results)
+	if err != nil {
+		return err
+	}
+	if results.GetRoot() != committed.NextContext.ResultsRoot {
 		return fmt.Errorf("results of block %d do not have the certified root", committed.GetHeight())
 	}
-	return err
+	committed.Results = results.Encode()
+	return nil
 }
 
 // storeSlots stores the blocks of slots, which descend from the parent of nextContext. After an error, storedCount is the index of
