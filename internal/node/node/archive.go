@@ -30,6 +30,9 @@ func (n *node) openArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !n.onlyPrunes {
+		allocateReserve(settings.DataDirectory)
+	}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
 		Source:     archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}},
 		FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: n.home.Directory,

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,6 +101,8 @@ type node struct {
 	admitsFormerValidators bool
 	// isHandover says that the peer list has the validators of the previous epoch.
 	isHandover bool
+	// onlyPrunes says that this run frees a full disk, and ends before the node starts.
+	onlyPrunes bool
 }
 
 // CreateSignerRecord creates the signer record of a new key in dataDirectory.
@@ -127,9 +128,17 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 	go reloadCertificate(ctx, options.ReloadRequests, certificate, logger)
 	operator := &operatorServer{address: home.Config.Metrics.ListenAddress}
 	defer operator.close()
-	return retryOnFullDisk(ctx, &home.Config, operator, logger, func() error {
-		n := &node{home: home, options: options, logger: logger, operator: operator, certificate: certificate, metrics: newMetrics()}
+	runNode := func(ctx context.Context, onlyPrunes bool) error {
+		n := &node{home: home, options: options, logger: logger, operator: operator, certificate: certificate, metrics: newMetrics(), onlyPrunes: onlyPrunes}
 		return n.runUntilHalt(ctx)
+	}
+	isRetry := false
+	return retryOnFullDisk(ctx, &home.Config, operator, logger, func() error {
+		if isRetry {
+			pruneWithReserve(ctx, &home.Config, logger, func(ctx context.Context) error { return runNode(ctx, true) })
+		}
+		isRetry = true
+		return runNode(ctx, false)
 	})
 }
 
@@ -137,7 +146,7 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 func retryOnFullDisk(ctx context.Context, settings *config.Config, operator *operatorServer, logger *slog.Logger, run func() error) error {
 	for {
 		err := run()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isDiskFull(err) {
 			return err
 		}
 		logger.Error("the disk is full: signing is stopped until space returns", "error", err)
@@ -179,6 +188,9 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	n.startShardTransfer(ctx)
 	if n.openStatements(); n.statements != nil {
 		defer func() { err = errors.Join(err, n.statements.Close()) }()
+	}
+	if n.onlyPrunes {
+		return n.pruneWithoutPeers(ctx)
 	}
 	n.openReferenceService()
 	defer n.referenceService.Close()

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -19,6 +21,8 @@ const (
 	scrubPassInterval = 6 * time.Hour
 	// minScrubCostBytes charges a small height for its system calls.
 	minScrubCostBytes = 16 << 10
+	// maxScrubbedShards in each pass keep the reference logs, which are never pruned, from delaying the scrub of the blocks.
+	maxScrubbedShards = 4096
 )
 
 func (n *node) scrubStore(ctx context.Context) {
@@ -32,6 +36,9 @@ func (n *node) scrubStore(ctx context.Context) {
 	runScrubber(ctx, n.replica.Store, n.home.Config.Storage.ScrubBytesPerSecond, func() {
 		if err := files.scrubFiles(ctx); err != nil {
 			n.logger.Warn("cannot scrub all snapshots and epoch proofs", "error", err)
+		}
+		if n.index != nil {
+			scrubReferenceLogs(ctx, n.index, n.home.Config.Storage.ScrubBytesPerSecond)
 		}
 	})
 }
@@ -60,6 +67,27 @@ func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond in
 		for step := range heightCount {
 			byteCount, _ := blockStore.CheckHeight(first + (start+step)%heightCount) // The store reports damage.
 			if wait.ForDelay(ctx, ratelimit.GetCost(max(byteCount, minScrubCostBytes), bytesPerSecond)) != nil {
+				return
+			}
+		}
+	}
+}
+
+// scrubReferenceLogs reads a run of shards of each log from a random one. A damaged page then becomes a gap, which peers fill.
+func scrubReferenceLogs(ctx context.Context, logs archive.ReferenceLogs, bytesPerSecond int64) {
+	statuses, totalCount := logs.ListLogs(), int64(0)
+	countShards := func(length int64) int64 { return (length + referencelog.ShardSize - 1) / referencelog.ShardSize }
+	for _, status := range statuses {
+		totalCount += countShards(status.Length)
+	}
+	for _, status := range statuses {
+		count := countShards(status.Length)
+		first := rand.N(max(count, 1))
+		for step := range min(count, 1+count*maxScrubbedShards/max(totalCount, 1)) {
+			start := (first + step) % count * referencelog.ShardSize
+			end := min(start+referencelog.ShardSize, status.Length)
+			_, _ = logs.ReadShard(status.Log, start, end) // The index reports damage.
+			if wait.ForDelay(ctx, ratelimit.GetCost(max(end-start, minScrubCostBytes), bytesPerSecond)) != nil {
 				return
 			}
 		}

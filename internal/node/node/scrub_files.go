@@ -22,8 +22,8 @@ type fileScrubber struct {
 	previousHeights []types.Height
 }
 
-// scrubFiles performs one pass. The check of a snapshot loads a second state, so it skips those that are newer than the
-// previous pass, which a running chain soon replaces.
+// scrubFiles performs one pass. It skips the snapshots that are newer than the previous pass,
+// which a running chain soon replaces.
 func (f *fileScrubber) scrubFiles(ctx context.Context) error {
 	heights, err := f.snapshots.Store.ListAllSnapshots()
 	for _, height := range heights {
@@ -44,6 +44,9 @@ func (f *fileScrubber) scrubSnapshot(ctx context.Context, height types.Height) e
 	commit, err := blockStore.ReadCommit(height)
 	if err != nil {
 		return fmt.Errorf("check the snapshot of height %d: %w", height, err)
+	}
+	if blockStore.HasAuthenticSnapshot(commit.NextContext) {
+		return nil
 	}
 	if _, err = f.snapshots.ReadSnapshot(ctx, commit.NextContext); err == nil || errors.Is(err, store.ErrNotFound) {
 		return nil

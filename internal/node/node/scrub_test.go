@@ -10,9 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/referencetable"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -122,5 +124,31 @@ func TestScrubOfANodeRepairsAnEpochProofFromItsLightClient(t *testing.T) {
 	})
 	if damageCount, proofCount := blockStore.GetDamageCount(), len(chaintest.Must(blockStore.GetEpochProofs())); damageCount == 0 || proofCount != 1 {
 		t.Errorf("the damage count is %d and %d epoch proofs are readable, expected damage and 1", damageCount, proofCount)
+	}
+}
+
+// countedLogs counts the bytes that are read from each of its logs, of which it has the lengths.
+type countedLogs struct{ lengths, readCounts map[referencelog.ID]int64 }
+
+func (c countedLogs) ListLogs() (logs []referencetable.LogStatus) {
+	for id, length := range c.lengths {
+		logs = append(logs, referencetable.LogStatus{Log: id, Length: length})
+	}
+	return logs
+}
+
+func (c countedLogs) ReadShard(id referencelog.ID, start, end int64) ([]byte, error) {
+	c.readCounts[id] += end - start
+	return nil, nil
+}
+
+func TestScrubReadsSmallReferenceLogsWholeAndABoundedPartOfLargeOnes(t *testing.T) {
+	first, second := referencelog.ID{Firm: 1}, referencelog.ID{Firm: 2}
+	for length, expected := range map[int64]int64{5<<20 + 7: 5<<20 + 7, 1 << 40: maxScrubbedShards * referencelog.ShardSize} {
+		logs := countedLogs{map[referencelog.ID]int64{first: length, second: 100, {}: 0}, map[referencelog.ID]int64{}}
+		synctest.Test(t, func(t *testing.T) { scrubReferenceLogs(t.Context(), logs, 1<<20) })
+		if logs.readCounts[first] != expected || logs.readCounts[second] != 100 {
+			t.Errorf("the byte counts are %v, expected %d and 100", logs.readCounts, expected)
+		}
 	}
 }

@@ -96,8 +96,6 @@ type Archiver struct {
 	// missingHeights has not changed since backfillTime.
 	missingHeights store.RangeSet
 	backfillTime   time.Time
-	// authenticSnapshots have been decoded and compared with their commits, so later checks need only their hashes.
-	authenticSnapshots map[SnapshotInfo]bool
 	// unreadableSnapshots has the heights of the listed snapshots that were unreadable at their last check.
 	unreadableSnapshots map[types.Height]bool
 	// shardCounts has the number of archived shards of each log, once that is known.
@@ -123,7 +121,7 @@ type Archiver struct {
 func NewArchiver(config ArchiverConfig) *Archiver {
 	a := &Archiver{
 		ArchiverConfig: config, chainID: config.Genesis.GetChainID(), isWriter: config.Settings.IsWrittenBy(config.NodeName),
-		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{}, shardCounts: map[referencelog.ID]int64{},
+		unreadableSnapshots: map[types.Height]bool{}, shardCounts: map[referencelog.ID]int64{},
 	}
 	a.archiver = a
 	a.loadProblems()
@@ -413,7 +411,7 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 	name := getSnapshotName(info.Height)
 	err = ensureObject(name, func() error {
 		return a.checkObject(ctx, name, func() (err error) {
-			_, info.ObjectHash, err = readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
+			info.ObjectHash, err = a.authenticateSnapshot(ctx, info, commit.NextContext)
 			return err
 		})
 	}, func(mode WriteMode) error {
@@ -427,7 +425,7 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 		manifest.Snapshots = manifest.Snapshots[:len(manifest.Snapshots)-1]
 	}
 	manifest.Snapshots = append(slices.Clip(manifest.Snapshots), info)
-	a.authenticSnapshots[info], a.unreadableSnapshots[info.Height] = true, false
+	a.unreadableSnapshots[info.Height] = false
 	return a.saveManifest(ctx, manifest)
 }
 

@@ -3,10 +3,12 @@ package archive
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,4 +130,22 @@ func TestS3ListingWithoutALastPageFailsInBoundedTime(t *testing.T) {
 			t.Errorf("the error is %v, expected a failure within 2 hours", err)
 		}
 	})
+}
+
+func TestCanceledUploadIsAborted(t *testing.T) {
+	var isAborted atomic.Bool
+	bucket := openPipeBucket(t, func(request *http.Request, _ io.Writer) bool {
+		isAborted.CompareAndSwap(false, request.Method == http.MethodDelete)
+		return false
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := bucket.WriteObject(ctx, "object", CreateObject, func(writer io.Writer) error {
+		_, err := writer.Write(make([]byte, s3PartBytes+1))
+		cancel()
+		return errors.Join(err, ctx.Err())
+	})
+	if !errors.Is(err, context.Canceled) || !isAborted.Load() {
+		t.Fatalf("the write returned %v, and the upload was aborted: %v", err, isAborted.Load())
+	}
 }

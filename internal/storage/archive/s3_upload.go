@@ -19,6 +19,8 @@ const (
 	// s3PartBytes is the upload buffer. With the 10,000 parts of S3 it allows objects of 156 GiB.
 	s3PartBytes    = 16 << 20
 	s3WriteTimeout = 6 * time.Hour
+	// s3AbortTimeout is short, because it can delay the stop of a node.
+	s3AbortTimeout = 2 * time.Second
 )
 
 // s3Upload sends an object in one request, or in parts if it exceeds s3PartBytes. The client's own streaming upload
@@ -45,7 +47,9 @@ func (b *s3Bucket) WriteObject(ctx context.Context, name string, mode WriteMode,
 		err = upload.completeObject(mode)
 	}
 	if err != nil && upload.uploadID != "" {
-		_ = b.client.AbortMultipartUpload(ctx, b.name, upload.key, upload.uploadID) // Remaining parts are no object.
+		abortContext, cancelAbort := context.WithTimeout(context.WithoutCancel(ctx), s3AbortTimeout)
+		defer cancelAbort()
+		_ = b.client.AbortMultipartUpload(abortContext, b.name, upload.key, upload.uploadID) // Remaining parts are no object.
 	}
 	return err
 }

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -48,12 +50,11 @@ func (a *Archiver) checkSnapshot(ctx context.Context, info SnapshotInfo, hasComm
 	}
 	name := getSnapshotName(info.Height)
 	err = a.checkObject(ctx, name, func() (err error) {
-		if a.authenticSnapshots[info] || !hasCommit {
+		if !hasCommit {
 			_, err = hashSnapshot(ctx, a.Bucket, info)
 			return describeObject(name, err)
 		}
-		_, _, err = readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
-		a.authenticSnapshots[info] = err == nil && !info.ObjectHash.IsZero()
+		_, err = a.authenticateSnapshot(ctx, info, commit.NextContext)
 		return err
 	})
 	if err != nil && !errors.Is(err, ErrInvalid) {
@@ -63,4 +64,24 @@ func (a *Archiver) checkSnapshot(ctx context.Context, info SnapshotInfo, hasComm
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
 	return err != nil && !a.unreadableSnapshots[info.Height], nil
+}
+
+// authenticateSnapshot returns the hash of a snapshot object whose state has the context expected. It loads that state only if
+// the node has never had those bytes.
+func (a *Archiver) authenticateSnapshot(ctx context.Context, info SnapshotInfo, expected types.Context) (objectHash types.Hash, err error) {
+	name, hasher := getSnapshotName(info.Height), sha256.New()
+	info.ObjectHash, err = readCompressedObject(ctx, a.Bucket, name, info.ObjectHash, func(content io.Reader) error {
+		_, err := io.Copy(hasher, content)
+		return err
+	})
+	if err != nil {
+		return types.Hash{}, &HeightError{Height: info.Height, Object: name, Cause: err}
+	}
+	if contentHash := types.Hash(hasher.Sum(nil)); !a.Store.IsAuthenticSnapshot(expected, contentHash) {
+		if _, _, err := readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, expected); err != nil {
+			return types.Hash{}, err
+		}
+		a.Store.RecordAuthenticSnapshot(expected, contentHash)
+	}
+	return info.ObjectHash, nil
 }

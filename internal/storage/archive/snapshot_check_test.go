@@ -48,3 +48,21 @@ func TestScrubRemovesASnapshotOfAnotherStateFromTheManifest(t *testing.T) {
 	n.requireArchived()
 	n.requireSnapshots(27)
 }
+
+// Loading a state fails with the genesis of another chain.
+func TestWriterLoadsNoStateToCheckASnapshotThatItHasSaved(t *testing.T) {
+	n, foreign := createArchivedNode(t, nil).cloneNode(), generateChain(2).Genesis
+	info := chaintest.Must(ReadManifest(t.Context(), n.bucket, n.Genesis.GetChainID())).Snapshots[1]
+	checkWithoutLoad := func() error {
+		n.archiver.Genesis = foreign
+		defer func() { n.archiver.Genesis = n.Genesis }()
+		_, err := n.archiver.authenticateSnapshot(t.Context(), info, n.heights[info.Height].NextContext)
+		return err
+	}
+	requireNoError(t, checkWithoutLoad())
+	if requireNoError(t, n.fileSystem.Remove("data/snapshot-digests")); checkWithoutLoad() == nil {
+		t.Fatal("a snapshot without a digest was accepted unchecked")
+	}
+	chaintest.Must(n.archiver.authenticateSnapshot(t.Context(), info, n.heights[info.Height].NextContext))
+	requireNoError(t, checkWithoutLoad())
+}

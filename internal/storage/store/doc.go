@@ -14,6 +14,8 @@
 //   - snapshots/: the two newest regular states, and at most one for restarts. The node uses an older one, replays from the
 //     genesis or syncs from peers. It removes a snapshot only if it has read it and found it invalid. One above the log's last
 //     height proves a loss: the node drops its signer record, and renames the file to *.orphaned.
+//   - snapshot-digests: 32 bytes for each snapshot. Without its entry, the check of a snapshot loads a second state.
+//   - disk-reserve: space for pruning on a full disk, in a node with an archive.
 //   - epochs/: one proof for each epoch, fetched from peers. Those of another branch are renamed to *.foreign.
 //   - pruned-contexts: 36 bytes for each pruned height, which identify the node's branch. The scrub derives them again.
 //   - history-tree: package historytree, at 72 bytes a height. It is rebuilt from the log, peers and the archive.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -65,11 +66,15 @@ func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot i
 		return err
 	}
 	err := errors.Join(s.removeSnapshots(RegularSnapshot+vfs.TemporarySuffix, 0), s.removeSnapshots(RestartSnapshot+vfs.TemporarySuffix, 0))
+	hasher := sha256.New()
 	if err == nil {
 		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getSnapshotPath(kind, height), func(writer io.Writer) error {
-			_, err := snapshot.WriteTo(writer)
+			_, err := snapshot.WriteTo(io.MultiWriter(writer, hasher))
 			return err
 		}, s.options.SnapshotChunkBytes, afterChunk)
+	}
+	if err == nil {
+		s.recordSavedSnapshot(height, types.Hash(hasher.Sum(nil)))
 	}
 	if err == nil && kind == RestartSnapshot {
 		err = s.removeSnapshots(RestartSnapshot, 1, height)

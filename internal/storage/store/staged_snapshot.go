@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,9 @@ func (s *Store) getStagedSnapshotPath() string {
 // StageSnapshot durably writes a snapshot whose commit the log does not have yet. It blocks no other method.
 func (s *Store) StageSnapshot(snapshot io.WriterTo) error {
 	return vfs.WriteAtomicallyInChunks(s.fileSystem, s.getStagedSnapshotPath(), func(writer io.Writer) error {
-		_, err := snapshot.WriteTo(writer)
+		hasher := sha256.New()
+		_, err := snapshot.WriteTo(io.MultiWriter(writer, hasher))
+		s.stagedHash.Store(new(types.Hash(hasher.Sum(nil))))
 		return err
 	}, stagedChunkFactor*s.options.SnapshotChunkBytes, func() error { return nil })
 }
@@ -42,6 +45,9 @@ func (s *Store) SaveStagedSnapshot(height types.Height) error {
 	err := s.fileSystem.Rename(s.getStagedSnapshotPath(), path)
 	if err == nil {
 		err = s.fileSystem.SyncDirectory(filepath.Dir(path))
+	}
+	if contentHash := s.stagedHash.Swap(nil); err == nil && contentHash != nil {
+		s.recordSavedSnapshot(height, *contentHash)
 	}
 	if err == nil {
 		err = s.removeReplacedSnapshots(height)

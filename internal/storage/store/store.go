@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -60,6 +61,10 @@ type Store struct {
 	cancelSnapshot func()
 	// epochMutex serializes access to the epoch proof files.
 	epochMutex sync.Mutex
+	// digestMutex serializes the writes of the snapshot digests.
+	digestMutex sync.Mutex
+	// stagedHash is the SHA-256 of the staged snapshot, or nil.
+	stagedHash atomic.Pointer[types.Hash]
 
 	mutex       sync.Mutex
 	log         *segmentLog
