@@ -170,7 +170,7 @@ func TestSnapshotsKeepTheNewestAndSurviveACrashAtEveryWrite(t *testing.T) {
 
 		heights, err := store.ListSnapshots()
 		requireNoError(t, err)
-		if len(heights) != 2 || (isComplete && heights[0] != 3) || len(fileSystem.ListFiles()) != 3 {
+		if len(heights) != 2 || (isComplete && heights[0] != 3) || len(fileSystem.ListFiles()) != 4 { // With the log and the digests.
 			t.Fatalf("crash at write %d left %v", crashIndex, fileSystem.ListFiles())
 		}
 		reader, err := store.OpenSnapshot(heights[0])
