@@ -1,26 +1,34 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// referenceDenialTime is the duration of every denial of a reference. It hides the reads that only a used one needs.
+const referenceDenialTime = 200 * time.Millisecond
+
 // GetTransfer implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest],
 ) (*connect.Response[zuvarov1.GetTransferResponse], error) {
-	message := request.Msg
+	message, startTime := request.Msg, time.Now()
 	caller, err := s.requireCaller(ctx, request.Header())
 	if err != nil {
 		return nil, err
 	}
 	position, err := s.locateTransfer(ctx, caller, message)
-	if err != nil {
+	if hidden, isHidden := errors.AsType[*hiddenReferenceError](err); isHidden {
+		return nil, cmp.Or(hidden.coverageErr, s.denyReference(ctx, message, startTime)) // Both take the time of a denial.
+	} else if err != nil {
 		return nil, err
 	}
 	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height, position.Index)
@@ -43,7 +51,7 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 	}
 	if !isReadable {
 		if outcome = s.selectPartyOutcome(caller, block, outcome, legs); outcome == nil {
-			return nil, newReferenceDenial(message)
+			return nil, s.denyReference(ctx, message, startTime)
 		}
 	}
 	response := &zuvarov1.GetTransferResponse{Transfer: s.convertOutcome(&outcome.Outcome, outcome.position), Block: confirmed.toMessage(), Proof: outcome.toMessage()}
@@ -74,8 +82,24 @@ func (s *service) convertOutcome(outcome *types.Outcome, position types.Position
 	return message
 }
 
-// newReferenceDenial is the same whether or not the firm has used the reference.
-func newReferenceDenial(request *zuvarov1.GetTransferRequest) error {
+// hiddenReferenceError replaces an error that would show another firm that this chain has no use of a reference.
+type hiddenReferenceError struct{ coverageErr error }
+
+func (*hiddenReferenceError) Error() string {
+	return "the reference has no outcome that the caller may read"
+}
+
+// denyReference has the same error and duration whether or not the firm has used the reference.
+func (s *service) denyReference(ctx context.Context, request *zuvarov1.GetTransferRequest, startTime time.Time) error {
+	firm, err := s.findFirm(request.Firm)
+	var covered store.Range
+	if err == nil {
+		_, covered, err = s.findReferencesUpTo(ctx, firm, []types.ReferenceQuery{{Reference: request.Reference}}, s.History.GetHeight())
+	}
+	_ = waitWithoutTurn(ctx, time.Until(startTime.Add(referenceDenialTime)), func(ctx context.Context) error { <-ctx.Done(); return nil }) // It fails only after the call has ended.
+	if err := cmp.Or(err, s.checkReferenceCoverage(firm, request.Reference, covered)); err != nil {
+		return err
+	}
 	return newError(codePermissionDenied, "the caller is party to nothing under reference %q of firm %q; only that firm and auditors learn whether it is used",
 		request.Reference, request.Firm)
 }
@@ -89,23 +113,25 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 		return parsePosition(request.Position)
 	}
 	firm, err := s.findFirm(request.Firm)
-	if err == nil && !caller.canReadReferences(firm) {
+	isHidden := err == nil && !caller.canReadReferences(firm)
+	if isHidden {
 		err = s.checkIndexesFirm(firm) // The window alone would tell a used reference from an unused one.
 	}
 	if err != nil {
 		return types.Position{}, err
 	}
-	first, err := s.locateFirstUse(ctx, firm, request.Reference)
+	first, err := s.locateFirstUse(ctx, firm, request.Reference, isHidden)
 	if err == nil {
 		return s.locateLatestOutcome(ctx, first)
 	}
-	if refusal, isRefusal := errors.AsType[*apiError](err); isRefusal && (refusal.code == codeNotFound || refusal.code == codeReferenceUsed) && !caller.canReadReferences(firm) {
-		err = newReferenceDenial(request)
+	if refusal, isRefusal := errors.AsType[*apiError](err); isRefusal && refusal.code == codeReferenceUsed && isHidden {
+		err = new(hiddenReferenceError)
 	}
 	return first, err
 }
 
-func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, reference string) (types.Position, error) {
+// locateFirstUse passes no read barrier if isHidden is set. runWithCurrentRights passes one after the denial, as for a used reference.
+func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, reference string, isHidden bool) (types.Position, error) {
 	queries := []types.ReferenceQuery{{Reference: reference}}
 	uses, _, err := s.findReferencesUpTo(ctx, firm, queries, 0)
 	if err != nil {
@@ -114,11 +140,8 @@ func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, referen
 	if uses[0].Height != 0 {
 		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
 	}
-	file, isFileMissing := s.PredecessorFiles.GetFile(firm)
-	if file != nil {
-		if err := file.CheckUnused(queries[0]); errors.Is(err, referencefile.ErrDamaged) {
-			isFileMissing = true
-		} else if err != nil {
+	if file, _ := s.PredecessorFiles.GetFile(firm); file != nil {
+		if err := file.CheckUnused(queries[0]); err != nil && !errors.Is(err, referencefile.ErrDamaged) { // A damaged file fails checkReferenceCoverage.
 			return types.Position{}, newError(codeReferenceUsed, "this chain has no receipt, but reference %v", err)
 		}
 	}
@@ -126,9 +149,11 @@ func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, referen
 	if err := s.checkIndexesFirm(firm); err != nil {
 		return types.Position{}, err
 	}
-	height, err := s.waitUntilCurrent(ctx)
-	if err != nil {
-		return types.Position{}, err
+	height := s.History.GetHeight()
+	if !isHidden {
+		if height, err = s.waitUntilCurrent(ctx); err != nil {
+			return types.Position{}, err
+		}
 	}
 	uses, covered, err := s.findReferencesUpTo(ctx, firm, queries, height)
 	switch {
@@ -136,12 +161,22 @@ func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, referen
 		return types.Position{}, err
 	case uses[0].Height != 0:
 		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
-	case isFileMissing:
-		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not on this chain, and this node lacks the firm's reference file of the earlier chain", reference)
-	case covered.First > 1:
-		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not in heights %d to %d, and this node has not indexed earlier ones",
-			reference, covered.First, covered.Last)
-	default:
-		return types.Position{}, newError(codeNotFound, "firm %q has not used reference %q up to height %d", s.getFirmName(firm), reference, covered.Last)
 	}
+	if err = s.checkReferenceCoverage(firm, reference, covered); isHidden {
+		err = &hiddenReferenceError{coverageErr: err}
+	} else if err == nil {
+		err = newError(codeNotFound, "firm %q has not used reference %q up to height %d", s.getFirmName(firm), reference, covered.Last)
+	}
+	return types.Position{}, err
+}
+
+// checkReferenceCoverage fails unless a lookup that has covered those heights finds every use of firm. It does not depend on whether reference has one.
+func (s *service) checkReferenceCoverage(firm types.FirmID, reference string, covered store.Range) error {
+	if _, isFileMissing := s.PredecessorFiles.GetFile(firm); isFileMissing {
+		return newError(codeHistoryUnavailable, "reference %q has no result on this chain, and this node lacks the firm's reference file of the earlier chain", reference)
+	}
+	if covered.First > 1 {
+		return newError(codeHistoryUnavailable, "reference %q has no result in heights %d to %d, and this node has not indexed earlier ones", reference, covered.First, covered.Last)
+	}
+	return nil
 }
