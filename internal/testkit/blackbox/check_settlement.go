@@ -160,6 +160,18 @@ func (s *settlementChecker) mayRead(firm types.FirmID, outcome *types.Outcome) b
 		((outcome.Kind != types.CreditOutcome && owns(outcome.Transfer.Debit)) || (outcome.Kind != types.DebitOutcome && owns(outcome.Transfer.Credit))))
 }
 
+// isGroupSigner reports whether firm has signed a row of the group of the outcome at position, and thus all its rows.
+func (s *settlementChecker) isGroupSigner(firm types.FirmID, position types.Position) bool {
+	outcome := s.findOutcome(position)
+	for offset := range uint32(outcome.GroupSize) {
+		leg := s.findOutcome(types.Position{Height: position.Height, Index: position.Index - uint32(outcome.GroupIndex) + offset})
+		if leg.Kind == types.TransferOutcome && leg.Firm == firm {
+			return true
+		}
+	}
+	return false
+}
+
 // listLegs returns the positions of the legs that end the instruction of key, and that firm may read.
 func (s *settlementChecker) listLegs(firm types.FirmID, key ledgermodel.Key) (positions []types.Position) {
 	for position := s.findUse(key).End; ; position.Index++ {
@@ -179,7 +191,7 @@ func (s *settlementChecker) checkSettlementRead(read SettlementRead) {
 		s.addViolation(CurrentReads, "firm %d read its accounts at the stale height %d at %v", read.Reader, read.Height, read.Start)
 	}
 	for _, position := range read.Positions {
-		if outcome := s.findOutcome(position); outcome.Kind == 0 || !s.mayRead(read.Reader, outcome) {
+		if outcome := s.findOutcome(position); outcome.Kind == 0 || (!s.mayRead(read.Reader, outcome) && (read.LegsOf.Reference == "" || !s.isGroupSigner(read.Reader, position))) {
 			s.addViolation(OwnLegsOnly, "firm %d read %+v at %+v, having asked for %+v", read.Reader, *outcome, position, read.LegsOf)
 		}
 	}
