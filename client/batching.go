@@ -105,6 +105,7 @@ func (j *job) signAndDeliver(entries []*entry, coveredHeight types.Height, check
 			j.failEntries(StatusUnknown, err, entries...)
 			return
 		}
+		entries = j.selectSignableEntries(entries, checked)
 	}
 	// A request has the batches of one firm, and one flag says for all whether the node may skip its own reference check.
 	type requestKey struct {
@@ -163,7 +164,7 @@ func (b *outgoingBatch) getWeight() int {
 	return b.rowCount
 }
 
-// signBatch fails only for an external key or for what needs a later protocol, because the rows are validated.
+// signBatch fails only for an external key, because the rows are validated.
 func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) error {
 	signed, err := c.getSignedBatch(batch, checked)
 	if err != nil {
@@ -176,6 +177,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checked checkedBlock) error {
 	for _, e := range batch.entries {
 		e.signedRows, firstRow = signedRows{saltSeed, firstRow}, firstRow+len(e.rows)
 		e.skipsCheck, e.signingHeight, e.requiredHeight = false, signingHeight, max(e.requiredHeight, batch.lastHeight)
+		e.hasRepeatableSignature = e.hasRepeatableSignature || (!signed.HasCheckedHash() && e.hasOnlyExternalKeys())
 		if e.isReplaceable = false; e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
 		}

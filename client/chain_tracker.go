@@ -62,7 +62,8 @@ type chainTracker struct {
 	blocks map[types.Height]*provenBlock
 	// insertionOrder holds the keys of blocks, oldest first.
 	insertionOrder []types.Height
-	height         types.Height
+	// height only rises, and its block is never evicted, so that the known protocol only rises too.
+	height types.Height
 }
 
 func newChainTracker(follower *epochFollower, stopAtFork func(first, second *provenBlock) error) *chainTracker {
@@ -251,6 +252,9 @@ func (t *chainTracker) addBlock(block *provenBlock) {
 		t.insertionOrder = append(t.insertionOrder, height)
 	}
 	if t.blocks[height] = block; len(t.insertionOrder) > maxCachedBlocks {
+		if t.insertionOrder[0] == max(t.height, height) {
+			t.insertionOrder[0], t.insertionOrder[1] = t.insertionOrder[1], t.insertionOrder[0]
+		}
 		delete(t.blocks, t.insertionOrder[0])
 		t.insertionOrder = t.insertionOrder[1:]
 	}

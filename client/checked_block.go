@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,17 +19,12 @@ func newCheckedBlock(block *provenBlock) checkedBlock {
 	return checkedBlock{height: block.GetHeight(), hash: block.Header.GetHash()}
 }
 
-// applyTo fails for an action that only protocol 4 knows, unless the block is of that protocol. An earlier one would
-// use up its reference with the status invalid_action.
+// applyTo fails as checkRequest does.
 func (b checkedBlock) applyTo(body *types.BatchBody) error {
 	if body.CheckedHeight, body.CheckedHash = b.height, b.hash; body.HasCheckedHash() {
 		_, _ = rand.Read(body.Nonce[:]) // It never fails.
-	} else if _, err := action.Decode(body.Action); err == nil {
-		if _, err := action.DecodeInProtocol(body.Action, types.Protocol3); err != nil {
-			return fmt.Errorf("%w, and the chain has not reached it at height %d", err, b.height)
-		}
 	}
-	return nil
+	return b.checkRequest(body.Action, body.Transfers...)
 }
 
 // blockSelector finds the blocks that batches sign.

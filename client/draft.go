@@ -232,7 +232,8 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 }
 
 // SubmitDraft submits a fully signed draft, and waits for one result for each row, or one for an action.
-// Any firm may submit it, also again. The client cannot sign an expired draft again; it is refused, or
+// Any firm may submit it, also again, which returns the end of an instruction that has one.
+// The client cannot sign an expired draft again; it is refused, or
 // StatusUnknown for a client without a key of its firms, which cannot exclude an earlier execution.
 func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error) {
 	if missing := draft.GetMissingSigners(); len(missing) > 0 || draft.chainID != c.chainID {
@@ -252,5 +253,21 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	}
 	e := c.newJointEntry(&jointBatch{body: batch.BatchBody, signed: batch, hasOwnSignature: hasOwnSignature})
 	e.skipsCheck = true // Each firm checked before it signed.
-	return waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
+	results, err := waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
+	c.replaceOpenRepeats(ctx, results)
+	return results, err
+}
+
+// replaceOpenRepeats gives the repeat of a draft its ends, because a node answers a known batch with its first outcomes.
+// A row that has paid must not read as open, so one whose end is not known gets StatusUnknown.
+func (c *Client) replaceOpenRepeats(ctx context.Context, results []Result) {
+	if !slices.ContainsFunc(results, func(result Result) bool { return result.IsRepeat && result.IsOpen() }) {
+		return
+	}
+	err := c.FindEnds(ctx, results)
+	for index := 0; index < len(results) && err != nil; index++ {
+		if results[index].IsOpen() {
+			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("get the end of reference %q: %w", results[index].GetOutcome().GetReference(), err)}
+		}
+	}
 }

@@ -142,3 +142,16 @@ func TestDraftIsNotSignedWithoutAQuorumForAPostedRow(t *testing.T) {
 		t.Errorf("error = %v with %d missing signers, expected ErrNoQuorum and 1", err, len(draft.GetMissingSigners()))
 	}
 }
+
+func TestRepeatedDraftHasTheStatusOfItsEnd(t *testing.T) {
+	t.Parallel()
+	f, row := newFixture(t, longWindow), newWaitingRows(1)[0]
+	c := f.newClient(0)
+	draft := chaintest.Must(c.CreateGroupDraft(t.Context(), []client.DraftRow{{Signer: chaintest.Must(c.GetSigner(row.Firm)), Transfer: row.Transfer}}))
+	draft = chaintest.Must(f.signDraft(draft, 0))
+	for range 2 {
+		f.requireStatus(client.StatusWaiting, chaintest.Must(c.SubmitDraft(t.Context(), draft))...)
+	}
+	f.endRows(types.StatusSettled, row)
+	f.requireStatus(client.StatusSettled, chaintest.Must(f.newClient(0).SubmitDraft(t.Context(), draft))...)
+}

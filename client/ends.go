@@ -47,6 +47,9 @@ func (w *endWatcher) locateEnds(ctx context.Context, references []string) (*zuva
 	message := &zuvarov1.FindEndsRequest{Firm: f.Firm, References: references}
 	return readAuthorizedState(ctx, c, f.Firm, historyReadTime, func(ctx context.Context, n *node) (*zuvarov1.FindEndsResponse, error) {
 		response, err := callAuthorized(ctx, c, n, n.Ledger.FindEnds, message)
+		if c.isMissingCall(err) {
+			response, err = c.findEndsByLookup(ctx, n, message)
+		}
 		for _, end := range response.GetEnds() {
 			if int(end.GetReferenceIndex()) >= len(references) || end.GetPosition().GetHeight() == 0 {
 				return nil, fmt.Errorf("%w: the end of reference %d of %d has position %v", verify.ErrInvalid, end.GetReferenceIndex(), len(references), end.GetPosition())

@@ -50,6 +50,8 @@ type entry struct {
 	// currentHeight, once hasCurrentHeight is set, is a height that was current after the entry's submission.
 	currentHeight    types.Height
 	hasCurrentHeight bool
+	// hasRepeatableSignature says that a batch of the entry had neither a nonce nor a randomized signature.
+	hasRepeatableSignature bool
 	// isReplaceable allows another signing, but no refusal, before the index covers requiredHeight.
 	isReplaceable bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
@@ -240,7 +242,18 @@ func (e *entry) hasUndecidedRow() bool {
 // isCosigned reports whether the entry is a draft, which the client cannot sign again.
 func (e *entry) isCosigned() bool { return e.joint != nil && e.joint.signed != nil }
 
-func (e *entry) lacksOwnSignature() bool { return e.isCosigned() && !e.joint.hasOwnSignature }
+// lacksOwnSignature reports whether another submission can have the entry's salts.
+func (e *entry) lacksOwnSignature() bool {
+	return e.hasRepeatableSignature || (e.isCosigned() && !e.joint.hasOwnSignature)
+}
+
+// hasOnlyExternalKeys is false for a draft.
+func (e *entry) hasOnlyExternalKeys() bool {
+	if e.joint == nil {
+		return e.rows[0].firm.PrivateKey.IsExternal()
+	}
+	return !e.isCosigned() && !slices.ContainsFunc(e.joint.keys, func(key *crypto.Ed25519PrivateKey) bool { return !key.IsExternal() })
+}
 
 // findFirm returns the first firm of e whose key the client holds, or nil.
 func (e *entry) findFirm() *firm {

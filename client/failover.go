@@ -38,6 +38,8 @@ type request[T any] struct {
 	trustsRefusals bool
 	// isCostly makes each hedge delay add one node instead of doubling their number: a slow answer is more often an overload.
 	isCostly bool
+	// repeatsDisagreements lets collectAnswers ask a node again, because its answer can depend on the height.
+	repeatsDisagreements bool
 	// ownFirm is that of the quorum, if the request has one.
 	ownFirm string
 	send    func(context.Context, *node) (T, error)

@@ -20,6 +20,9 @@ func (n *fakeNode) getResolutions(key referenceKey) []types.Position {
 }
 
 func (n *fakeNode) FindEnds(ctx context.Context, request *connect.Request[zuvarov1.FindEndsRequest]) (*connect.Response[zuvarov1.FindEndsResponse], error) {
+	if n.faults.Load().lacksFindEnds {
+		return n.UnimplementedLedgerServiceHandler.FindEnds(ctx, request)
+	}
 	if onFindEnds := n.faults.Load().onFindEnds; onFindEnds != nil {
 		onFindEnds(ctx)
 	}

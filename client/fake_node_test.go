@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -67,6 +68,10 @@ type nodeFaults struct {
 	forgedStatus types.Status
 	// hidesEnds calls every instruction open, and failsFeed has pruned every block of the feed.
 	hidesEnds, failsFeed bool
+	// lacksFindEnds is as release 0.4.0.
+	lacksFindEnds bool
+	// listsHeightAsAsset makes the list of assets differ at every height, and withholdsAssets never answers with it.
+	listsHeightAsAsset, withholdsAssets bool
 	// onFindEnds, if set, precedes each FindEnds.
 	onFindEnds func(context.Context)
 	// onEpochPage, if set, precedes each page of epoch proofs.
@@ -422,11 +427,18 @@ func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuv
 	return connect.NewResponse(&zuvarov1.GetTransferResponse{Block: receipts.Msg.GetBlocks()[0], Proof: receipts.Msg.GetProofs()[0]}), nil
 }
 
-func (n *fakeNode) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
+func (n *fakeNode) ListAssets(ctx context.Context, _ *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
+	if n.faults.Load().withholdsAssets {
+		<-ctx.Done()
+	}
 	if n.faults.Load().failsReadBarrier {
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
 	}
-	return connect.NewResponse(&zuvarov1.ListAssetsResponse{Height: uint64(len(n.getView().Blocks))}), nil
+	response := &zuvarov1.ListAssetsResponse{Height: uint64(len(n.getView().Blocks))}
+	if n.faults.Load().listsHeightAsAsset {
+		response.Assets = []*zuvarov1.Asset{{Code: fmt.Sprint("A", response.GetHeight())}}
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (n *fakeNode) GetStatus(context.Context, *connect.Request[zuvarov1.GetStatusRequest]) (*connect.Response[zuvarov1.GetStatusResponse], error) {

@@ -13,6 +13,8 @@ type passAction int
 
 const (
 	askNextNode passAction = iota
+	// askNodesAgain is askNextNode after answers that differ, perhaps only because they were given at different times.
+	askNodesAgain
 	awaitPendingNodes
 	acceptAnswer
 	abortPass
@@ -20,7 +22,8 @@ const (
 
 // askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
 // says so. Silence for the hedge delay and the transit time doubles the number of nodes that are asked. While a silent node keeps the
-// pass open, those with a transient error are asked again every maxBackoff. A node that
+// pass open, those with a transient error are asked again every maxBackoff. After askNodesAgain, so are all that have answered,
+// together, and once more before the pass would end. A node that
 // fails its probes is replaced at once. A response that is still arriving is no silence. It fails only if the pass times out.
 func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
 	ctx, cancel := context.WithTimeout(ctx, maxDownloadTime+r.workTime)
@@ -44,7 +47,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	defer hedge.Stop()
 	defer retry.Stop()
 	var failedNodes []*node
-	for len(p.startTimes) > 0 {
+	for len(p.startTimes) > 0 || p.startLastRound() {
 		select {
 		case <-hedge.C:
 			if minCount, isDue := p.planHedge(p.hedgeDelay); isDue {
@@ -59,7 +62,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			}
 			timeout.Reset(downloadMemory)
 		case <-retry.C:
-			if len(p.candidates) == 0 {
+			if p.repeatAnsweredNodes(); len(p.candidates) == 0 {
 				p.candidates, failedNodes = failedNodes, nil
 				p.askNodes(len(p.candidates))
 			}
@@ -67,12 +70,12 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			responseTime := time.Since(p.startTimes[answer.node])
 			delete(p.startTimes, answer.node)
 			if answer.err == nil {
-				p.minResponseTime = min(p.minResponseTime, responseTime)
+				p.minResponseTime, p.answeredNodes = min(p.minResponseTime, responseTime), append(p.answeredNodes, answer.node)
 			}
 			if answer.hasTransientError() {
 				failedNodes = append(failedNodes, answer.node)
 			}
-			switch handleAnswer(answer) {
+			switch action := handleAnswer(answer); action {
 			case acceptAnswer:
 				pool.recordResponseTime(answer.node, responseTime-r.workTime)
 				if !p.hasComparisonFailed() {
@@ -81,7 +84,8 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 				return nil
 			case abortPass:
 				return nil
-			case askNextNode:
+			case askNextNode, askNodesAgain:
+				p.hasDisagreement = p.hasDisagreement || action == askNodesAgain
 				p.askNodes(1)
 			case awaitPendingNodes:
 				p.askNodes(0)
@@ -103,6 +107,26 @@ type pass struct {
 	candidates  []*node
 	startTimes  map[*node]time.Time
 	silentNodes map[*node]bool
+	// answeredNodes have answered without an error since they were last asked.
+	answeredNodes                  []*node
+	hasDisagreement, isInLastRound bool
+}
+
+// repeatAnsweredNodes asks at one time the nodes whose answers have differed, so that the honest ones answer at one height.
+func (p *pass) repeatAnsweredNodes() {
+	if count := len(p.answeredNodes); p.hasDisagreement && count > 0 {
+		p.candidates, p.answeredNodes = append(p.answeredNodes, p.candidates...), nil
+		p.askNodes(count)
+	}
+}
+
+// startLastRound reports whether a pass without a pending node goes on. A faulty node can have separated the others' answers by its delay.
+func (p *pass) startLastRound() bool {
+	if !p.isInLastRound {
+		p.isInLastRound = true
+		p.repeatAnsweredNodes()
+	}
+	return len(p.startTimes) > 0
 }
 
 func (p *pass) listExpectedNodes() []*node {

@@ -117,8 +117,10 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 			if isComplete = addAnswer(answer.node, answer.value); isComplete {
 				return acceptAnswer
 			}
-			if answeredNodes = append(answeredNodes, answer.node); !quorum.isReachedBy(answeredNodes) {
+			if answeredNodes = appendNodeOnce(answeredNodes, answer.node); !quorum.isReachedBy(answeredNodes) {
 				return awaitPendingNodes
+			} else if r.repeatsDisagreements {
+				return askNodesAgain
 			}
 		case isPermanent(answer.err):
 			refusal, refusingNodes = answer.err, append(refusingNodes, answer.node)

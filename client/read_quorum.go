@@ -75,13 +75,16 @@ func (r quorumRead[T]) runPass(ctx context.Context, c *Client) (T, error) {
 	var accepted readAnswer[T]
 	send := func(ctx context.Context, n *node) (readAnswer[T], error) {
 		latest, err := r.askNode(ctx, n)
+		if c.isMissingCall(err) {
+			err = n.newMissingCallError()
+		}
 		// The verification of a proof has already compared the branch of n with that of earlier runs.
 		if err == nil && (latest.notFound != nil || r.isProven == nil || !r.isProven(latest.value)) {
 			_, err = c.chain.compareSavedBlocks(ctx, n, 0)
 		}
 		return latest, err
 	}
-	err := request[readAnswer[T]]{getCandidates: func() []*node { return candidates }, workTime: r.workTime, send: send}.collectAnswers(
+	err := request[readAnswer[T]]{getCandidates: func() []*node { return candidates }, workTime: r.workTime, repeatsDisagreements: true, send: send}.collectAnswers(
 		ctx, c.pool, quorum, func(n *node, latest readAnswer[T]) bool {
 			if latest.notFound == nil && r.isProven != nil && r.isProven(latest.value) {
 				accepted = latest
@@ -90,6 +93,7 @@ func (r quorumRead[T]) runPass(ctx context.Context, c *Client) (T, error) {
 			if needsProof && (latest.notFound != nil || r.isProvenAtItsHeight == nil || !r.isProvenAtItsHeight(latest.value)) {
 				return false
 			}
+			answers = slices.DeleteFunc(answers, func(earlier answer[readAnswer[T]]) bool { return earlier.node == n })
 			answers = slices.Insert(answers, 0, answer[readAnswer[T]]{node: n, value: latest})
 			for _, candidate := range answers {
 				if isConfirmed(quorum, answers, func(witness readAnswer[T]) bool { return r.confirmsAnswer(witness, candidate.value) }) {

@@ -44,3 +44,20 @@ func TestNodeThatTricklesItsResponseCannotHoldARead(t *testing.T) {
 	}})
 	f.requireSamePositions(first, f.settle(c, newRow(0, "paid", 1)))
 }
+
+// The list changes with every block, and the faulty firm's node is asked beside the first honest one.
+func TestSilentOrLateFirmCannotSeparateHonestAnswers(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for _, faults := range []nodeFaults{{withholdsAssets: true}, {roundTrip: 300 * time.Millisecond, frozenHeight: 1}} {
+		f := newFixture(t, longWindow)
+		f.nodes[0].kill()
+		f.setFaults(nodeFaults{listsHeightAsAsset: true})
+		faults.listsHeightAsAsset = true
+		f.setFaults(faults, 1)
+		f.waitForBlocks(2)
+		if _, err := f.openClient(f.newConfig(0), client.Options{HedgeDelay: 500 * time.Millisecond, Timeout: 10 * time.Second}).ListAssets(t.Context()); err != nil {
+			t.Errorf("beside a node with the faults %+v, the read fails: %v", faults, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -120,15 +122,18 @@ func (q *receiptQueue) takeRows(own []*queuedReceipt, maxRowCount int, done chan
 // fetchReceipts returns the verified outcome at the firstUse of each of f's rows, or StatusUnknown. Their timeout starts
 // at startTime, or when a request ahead of them succeeded: a backlog that outlasts it would outlast it in every rerun.
 func (c *Client) fetchReceipts(startTime time.Time, f *firm, rows []*row) []Result {
-	own, slotCount := c.receipts.addRows(rows), (len(rows)+receiptSlotRows-1)/receiptSlotRows
-	// Every holder of a slot ends with the client, so this wait needs no context.
-	_ = c.receipts.slots.Acquire(context.Background(), int64(slotCount))
-	done := make(chan struct{})
-	if taken, progressTime := c.receipts.takeRows(own, slotCount*receiptSlotRows, done); len(taken) > 0 {
-		c.requestReceipts(slices.MaxFunc([]time.Time{startTime, progressTime}, time.Time.Compare).Add(c.options.Timeout), f, taken)
+	own, slotCount, done := c.receipts.addRows(rows), countReceiptSlots(len(rows)), make(chan struct{})
+	c.receipts.acquireSlots(slotCount)
+	taken, progressTime := c.receipts.takeRows(own, slotCount*receiptSlotRows, done)
+	deadline := slices.MaxFunc([]time.Time{startTime, progressTime}, time.Time.Compare).Add(c.options.Timeout)
+	var err error
+	if len(taken) > 0 {
+		err = c.requestReceipts(deadline, f, taken)
+	}
+	if c.receipts.slots.Release(int64(slotCount)); err != nil {
+		c.retryReceipts(deadline, f, taken, err)
 	}
 	close(done)
-	c.receipts.slots.Release(int64(slotCount))
 	results := make([]Result, len(own))
 	for index, queued := range own {
 		<-queued.done
@@ -137,33 +142,73 @@ func (c *Client) fetchReceipts(startTime time.Time, f *firm, rows []*row) []Resu
 	return results
 }
 
-// requestReceipts sets the result of each of taken. A failed pass discards the work on all its blocks, and its retry may fail
-// in the same way. So after one, each block has a request of its own, whose success restarts the timeout.
-func (c *Client) requestReceipts(deadline time.Time, f *firm, taken []*queuedReceipt) {
-	for hasFailed := false; len(taken) > 0; deadline = time.Now().Add(c.options.Timeout) {
-		ctx, cancel := context.WithDeadlineCause(c.lifetime, deadline, ErrTimeout)
-		results, err := request[[]Result]{}.retryPasses(ctx, func() ([]Result, error) {
-			var rows []*row
-			for _, queued := range taken {
-				if hasFailed && queued.getKey() != taken[0].getKey() {
-					break
-				}
-				rows = append(rows, queued.row)
+func countReceiptSlots(rowCount int) int { return (rowCount + receiptSlotRows - 1) / receiptSlotRows }
+
+func (q *receiptQueue) acquireSlots(count int) {
+	_ = q.slots.Acquire(context.Background(), int64(count)) // Every holder of a slot ends with the client.
+}
+
+// requestReceipts makes one pass, and sets the result of each of taken if that succeeds.
+func (c *Client) requestReceipts(deadline time.Time, f *firm, taken []*queuedReceipt) error {
+	ctx, cancel := context.WithDeadlineCause(c.lifetime, deadline, ErrTimeout)
+	defer cancel()
+	rows := make([]*row, len(taken))
+	for index, queued := range taken {
+		rows[index] = queued.row
+	}
+	results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
+	if err != nil {
+		return err
+	}
+	for index, result := range results {
+		taken[index].result = result
+	}
+	c.receipts.mutex.Lock()
+	defer c.receipts.mutex.Unlock()
+	c.receipts.progressTime = time.Now()
+	return nil
+}
+
+// failedBlock is the rows of one block, and the error of their last request.
+type failedBlock struct {
+	rows []*queuedReceipt
+	err  error
+}
+
+// retryReceipts sets the result of each of taken, whose request has failed with firstErr. A retry of all could fail in the same way.
+// So the blocks take turns, each with a request of its own, whose success restarts the timeout. The newest comes first, because
+// the oldest are in an archive. Slots are held only during a request, and the wait for them does not count.
+func (c *Client) retryReceipts(deadline time.Time, f *firm, taken []*queuedReceipt, firstErr error) {
+	var blocks []*failedBlock
+	for index, queued := range slices.Backward(taken) {
+		if index == 0 || taken[index-1].getKey() != queued.getKey() {
+			blocks, taken = append(blocks, &failedBlock{taken[index:], firstErr}), taken[:index]
+		}
+	}
+	isOver := func() bool { return c.lifetime.Err() != nil || !time.Now().Before(deadline) }
+	for roundCount := 0; len(blocks) > 0 && !isOver(); roundCount++ {
+		_ = wait.ForDelay(c.lifetime, min(getRetryDelay(blocks[0].err, getBackoff(roundCount)), time.Until(deadline))) // isOver reports the end of the client.
+		blocks = slices.DeleteFunc(blocks, func(block *failedBlock) bool {
+			if isOver() {
+				return false
 			}
-			results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
-			hasFailed = hasFailed || err != nil
-			return results, err
+			slotCount, waitTime := countReceiptSlots(len(block.rows)), time.Now()
+			c.receipts.acquireSlots(slotCount)
+			defer c.receipts.slots.Release(int64(slotCount))
+			deadline = deadline.Add(time.Since(waitTime))
+			err := c.requestReceipts(deadline, f, block.rows)
+			if err == nil {
+				deadline = time.Now().Add(c.options.Timeout)
+			} else if !isOver() {
+				block.err = err
+			}
+			return err == nil
 		})
-		if cancel(); err != nil {
-			results = slices.Repeat([]Result{{Status: StatusUnknown, Err: fmt.Errorf("get the receipt of a used reference: %w", err)}}, len(taken))
-		} else {
-			c.receipts.mutex.Lock()
-			c.receipts.progressTime = time.Now()
-			c.receipts.mutex.Unlock()
+	}
+	for _, block := range blocks {
+		err := fmt.Errorf("get the receipt of a used reference: %w", addLastError(cmp.Or(context.Cause(c.lifetime), ErrTimeout), block.err))
+		for _, queued := range block.rows {
+			queued.result = Result{Status: StatusUnknown, Err: err}
 		}
-		for index, result := range results {
-			taken[index].result = result
-		}
-		taken = taken[len(results):]
 	}
 }

@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -51,4 +53,24 @@ func TestPaymentInAnEpochsLastBlockIsProvenByItsSuccessor(t *testing.T) {
 	if verdict := f.checkOffline(receipt); err != nil || verdict.Result != verify.Valid || verdict.Block.SuccessorHeight != lastHeight+1 {
 		t.Errorf("the receipt has the verdict %+v and the error %v", verdict, err)
 	}
+}
+
+func TestUnreadableBlockFailsOnlyItsOwnRepeats(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	f, rows := newFixture(t, longWindow), newRows(0, "row-", 5)
+	f.appendPaidRows(rows)
+	first := f.settleEach(f.newClient(0), rows)
+	isUnreadable := func(position *zuvarov1.Position) bool {
+		return types.Height(position.GetHeight()) == first[0].Height || types.Height(position.GetHeight()) == first[4].Height
+	}
+	f.setFaults(nodeFaults{checkReceiptRequest: func(request *zuvarov1.GetReceiptsRequest) error {
+		if slices.ContainsFunc(request.GetPositions(), isUnreadable) {
+			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE)
+		}
+		return nil
+	}})
+	results := f.settleEach(f.openClient(f.newConfig(0), client.Options{Linger: time.Hour, Timeout: 3 * time.Second}), rows)
+	f.requireStatus(client.StatusSettled, results[1:4]...)
+	f.requireStatus(client.StatusUnknown, results[0], results[4])
 }

@@ -25,7 +25,7 @@ const (
 var (
 	ErrClosed  = errors.New("client is closed")
 	ErrTimeout = errors.New("no answer within the timeout")
-	// ErrNotSent accompanies another cause of StatusUnknown if the row was never signed. This submission
+	// ErrNotSent accompanies another cause of StatusUnknown if the row was never signed, and a refusal for the protocol. This submission
 	// cannot execute, but an earlier one of the same reference may have.
 	ErrNotSent = errors.New("not sent")
 	// ErrReferenceUsed means that a reference already has an outcome.

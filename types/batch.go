@@ -142,13 +142,11 @@ func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batc
 }
 
 // SignRandomized is Sign with other signatures in every call, and so with another RowSaltSeed.
-// An external key cannot randomize, so it signs only a body with a nonce.
+// An external key cannot randomize, so its batches differ only by their nonce, which needs protocol 4.
 func (b *BatchBody) SignRandomized(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
 	return b.signWith(func(key *crypto.Ed25519PrivateKey, message []byte) (crypto.Ed25519Signature, error) {
 		if !key.IsExternal() {
 			return key.SignRandomized(message), nil
-		} else if !b.HasCheckedHash() {
-			return crypto.Ed25519Signature{}, fmt.Errorf("key %s is external, so it cannot sign a batch before protocol 4", key.GetPublicKey())
 		}
 		return key.TrySign(message)
 	}, chainID, keys)

@@ -38,7 +38,7 @@ type historyCheck struct {
 }
 
 // CompareWithHistory follows FindOwners. It gives each row that was executed the accounts of that time. It returns the
-// refusal of the file if an unused reference has a name that is not known, or is an earlier payment's with a marker or in
+// refusal of the file if an unused reference has a name that is not known or fields that the chain lacks, or is an earlier payment's with a marker or in
 // a spreadsheet's format. err means that the ledger did not answer.
 func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusal, err error) {
 	check := &historyCheck{file: f, client: c, refusals: map[int]error{}, restoredOwners: map[types.AccountID]string{}}
@@ -97,6 +97,9 @@ func (h *historyCheck) compareRows(ctx context.Context, rows []tablefile.Transfe
 	}
 	for firm, firmRows := range rowsByFirm {
 		if err := h.restoreAccounts(ctx, firm, firmRows); err != nil {
+			return err
+		}
+		if err := h.checkOptionalFields(ctx, firm, firmRows); err != nil {
 			return err
 		}
 		if err := h.checkOriginals(ctx, firm, firmRows); err != nil {
