@@ -3,7 +3,6 @@ package verify
 import (
 	"cmp"
 	"maps"
-	"math/big"
 	"slices"
 	"sync"
 
@@ -60,6 +59,12 @@ type AuditReport struct {
 	// SettledAmounts sums the transfers that StatusCounts has as settled, as decimal strings of minor units.
 	SettledAmounts map[types.Asset]string `json:"settled_amounts"`
 	Copies         []CopiedFile           `json:"copies"`
+	// EarlierStages are the waiting and pending receipts whose end is in Original. The counts omit them.
+	EarlierStages []CopiedFile `json:"earlier_stages,omitempty"`
+	// MissingLegCount counts the legs of settled groups and trades that no file has, and CyclePositionCount the settled positions
+	// of cycles. SettledAmounts omits both.
+	MissingLegCount    int `json:"missing_leg_count,omitempty"`
+	CyclePositionCount int `json:"cycle_position_count,omitempty"`
 	// Failures are the files that prove nothing.
 	Failures []FailedFile `json:"failures"`
 	// DisputedHeight is the lowest height whose block or results the files prove to have forked, or 0. Nothing is final from there on.
@@ -187,7 +192,7 @@ func (a *Audit) BuildReport() *AuditReport {
 	}
 	var outcomes []*provenOutcome
 	outcomes, report.Copies = removeCopies(a.outcomes)
-	report.sumOutcomes(outcomes)
+	report.sumOutcomes(report.removeEarlierStages(outcomes))
 	for _, doublePayment := range findDoublePayments(a.anchor, outcomes) {
 		payments := doublePayment.Payments
 		report.DoublePayments = append(report.DoublePayments,
@@ -199,44 +204,6 @@ func (a *Audit) BuildReport() *AuditReport {
 // GetExitCode returns 0 if every file proves something and none conflicts with another, and otherwise 1.
 func (r *AuditReport) GetExitCode() int {
 	return min(len(r.Failures)+len(r.Forks)+len(r.DoublePayments), 1)
-}
-
-// removeCopies returns the first of the outcomes of each position. It skips nil elements.
-func removeCopies(outcomes []*provenOutcome) (originals []*provenOutcome, copies []CopiedFile) {
-	copies = []CopiedFile{}
-	originalByPosition := map[branchPosition]*provenOutcome{}
-	for _, proven := range outcomes {
-		if proven == nil {
-			continue
-		}
-		if original := originalByPosition[proven.position]; original != nil {
-			copies = append(copies, CopiedFile{File: proven.fileName, Original: original.fileName})
-		} else {
-			originalByPosition[proven.position], originals = proven, append(originals, proven)
-		}
-	}
-	return originals, copies
-}
-
-func (r *AuditReport) sumOutcomes(outcomes []*provenOutcome) {
-	r.StatusCounts, r.DisputedCounts, r.SettledAmounts = map[string]int{}, map[string]int{}, map[types.Asset]string{}
-	sums := map[types.Asset]*big.Int{}
-	for _, proven := range outcomes {
-		outcome := &proven.outcome
-		if r.DisputedHeight > 0 && proven.position.Height >= r.DisputedHeight {
-			r.StatusCounts[disputedStatus]++
-			r.DisputedCounts[outcome.GetReportedStatus().String()]++
-			continue
-		}
-		r.StatusCounts[outcome.GetReportedStatus().String()]++
-		if outcome.Status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
-			sum := new(big.Int).SetUint64(uint64(outcome.Transfer.Amount))
-			sums[outcome.Transfer.Asset] = sum.Add(sum, cmp.Or(sums[outcome.Transfer.Asset], new(big.Int)))
-		}
-	}
-	for asset, sum := range sums {
-		r.SettledAmounts[asset] = sum.String()
-	}
 }
 
 // findForks compares the certificates of each height with each other and with those of the next proven height, and

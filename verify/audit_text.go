@@ -34,9 +34,18 @@ func (r *AuditReport) WriteText(writer io.Writer) error {
 	writeEntries(&text, r.Copies, "copies", func(copied CopiedFile) string {
 		return fmt.Sprintf("%q is a copy of %q; its outcome counts once", copied.File, copied.Original)
 	})
+	if len(r.EarlierStages) > 0 {
+		fmt.Fprintf(&text, "Waiting or pending receipts that count only by their end: %d\n", len(r.EarlierStages))
+	}
 	for _, asset := range slices.SortedFunc(maps.Keys(r.SettledAmounts), func(left, right types.Asset) int { return cmp.Compare(left.String(), right.String()) }) {
 		amount, _ := new(big.Rat).SetString(fmt.Sprintf("%se-%d", r.SettledAmounts[asset], asset.GetDecimals()))
 		fmt.Fprintf(&text, "Settled: %s %s\n", amount.FloatString(int(asset.GetDecimals())), asset.GetCode())
+	}
+	if r.MissingLegCount > 0 {
+		fmt.Fprintf(&text, "Not in the total, legs of settled groups or trades that no file has: %d\n", r.MissingLegCount)
+	}
+	if r.CyclePositionCount > 0 {
+		fmt.Fprintf(&text, "Not in the total, settled positions of cycles: %d\n", r.CyclePositionCount)
 	}
 	fmt.Fprintf(&text, "Rests on: %s\n", r.Basis)
 	if r.DisputedHeight > 0 {

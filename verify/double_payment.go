@@ -78,6 +78,15 @@ func newProvenOutcome(file *ProofFile, fileName string) *provenOutcome {
 	}}
 }
 
+type referenceKey struct {
+	firm      types.FirmID
+	reference string
+}
+
+func (p *provenOutcome) getReferenceKey() referenceKey {
+	return referenceKey{p.outcome.Firm, p.outcome.GetReference()}
+}
+
 // isSameExecution reports whether one use of a reference can have produced both outcomes: the legs of a
 // post or cycle all carry the poster's reference, and the credits and debits of another action carry the action's.
 func (p *provenOutcome) isSameExecution(other *provenOutcome) bool {
@@ -92,17 +101,13 @@ func (p *provenOutcome) isSameExecution(other *provenOutcome) bool {
 
 // findDoublePayments returns the double payments among outcomes, in the order of their first outcomes.
 func findDoublePayments(anchor *Anchor, outcomes []*provenOutcome) (doublePayments []*DoublePayment) {
-	type referenceKey struct {
-		firm      types.FirmID
-		reference string
-	}
 	var keys []referenceKey
 	usesByKey := map[referenceKey][]*provenOutcome{}
 	for _, proven := range outcomes {
 		if proven.outcome.GetReportedStatus() != types.StatusSettled {
 			continue
 		}
-		key := referenceKey{proven.outcome.Firm, proven.outcome.GetReference()}
+		key := proven.getReferenceKey()
 		if usesByKey[key] = append(usesByKey[key], proven); len(usesByKey[key]) == 1 {
 			keys = append(keys, key)
 		}

@@ -1,5 +1,5 @@
 /** Builds the results for all added files: a summary, totals, each conflict, and a row for each file. */
-import type { AuditReport, Fork, Verdict } from "../verifier/index.js";
+import { RECEIPT_SET_ADVICE, type AuditReport, type Fork, type Verdict } from "../verifier/index.js";
 import { escapeInvisible } from "../verifier/json.js";
 import { findFurtherProof } from "../verifier/payments.js";
 import {
@@ -8,6 +8,7 @@ import {
   describeDoublePayment,
   describeFurtherProof,
   describeMovement,
+  describeOmissions,
   formatAmount,
   summarizeVerdict,
   type Row,
@@ -52,6 +53,7 @@ function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLE
     [unproven, "file proves nothing", "files prove nothing"],
     [unsettled, "receipt is not of a settled payment", "receipts are not of settled payments"],
     [report.copies.length, "copy counts once", "copies count once"],
+    [report.missing_leg_count ?? 0, "settled leg has no file", "settled legs have no file"],
   );
   if (conflicts.length > 0) {
     const explanation = report.disputed_height
@@ -68,8 +70,9 @@ function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLE
     valid > 1 ? "No two of the valid files contradict each other." : "No two valid files to compare.",
     ...(furtherProof ? ["They can still be of two branches.", describeFurtherProof(furtherProof)[1]] : []),
   ].join(" ");
-  return warnings.length > 0
-    ? renderBanner("warning", [`Of ${files.length} files, ${warnings.join("; ")}`, explanation])
+  if (warnings.length > 0) return renderBanner("warning", [`Of ${files.length} files, ${warnings.join("; ")}`, explanation]);
+  return furtherProof
+    ? renderBanner("warning", ["Undetermined: both files are valid, and neither show nor exclude a fork", explanation])
     : renderBanner("good", [`All ${files.length} files are valid`, explanation]);
 }
 
@@ -96,6 +99,7 @@ function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLEl
       ["Files", String(files.length)],
       ...counts.filter(([, count]) => count > 0).map(([label, count]): Row => [label, String(count)]),
       ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => ["Settled amount", formatAmount(amount, asset)]),
+      ...describeOmissions(report),
       describeBasis(report.basis),
     ]),
   );
@@ -127,7 +131,12 @@ function renderFork({ height, files, conflicting_files: conflictingFiles, eviden
     ": ",
     description,
   ];
-  return createDisclosure("card fork bad", summary, () => renderVerdict(evidence), index === 0);
+  const nextStep = `Next step: compare a receipt of height ${height} from each branch. Those can name the validators.`;
+  const renderContent = () => [
+    ...renderVerdict({ ...evidence, height }),
+    ...(evidence.culprits.length === 0 ? [createElement("p", "", nextStep)] : []),
+  ];
+  return createDisclosure("card fork bad", summary, renderContent, index === 0);
 }
 
 function renderDoublePayment({ further_proof: furtherProof, ...doublePayment }: AuditReport["double_payments"][number]) {
@@ -146,7 +155,7 @@ function renderDoublePayment({ further_proof: furtherProof, ...doublePayment }: 
 
 function summarizeFile({ verdict, error }: FileResult): [Tone, Row] {
   if (verdict) return [selectTone(verdict), summarizeVerdict(verdict)];
-  if (error !== undefined) return ["warning", ["Not a proof", error]];
+  if (error !== undefined) return ["warning", [error === RECEIPT_SET_ADVICE ? "Receipt set: not checked" : "Not a proof", error]];
   return ["neutral", ["Not checked yet", "Add the chain's genesis.json or a checkpoint."]];
 }
 
@@ -155,11 +164,14 @@ function createSummarizer(report: AuditReport): typeof summarizeFile {
   const forkedNames = new Set(report.forks.flatMap((fork) => fork.conflicting_files));
   const doublePaidNames = new Set(report.double_payments.flatMap(({ payments }) => payments.map(({ file }) => file)));
   const originalByCopy = new Map(report.copies.map(({ file, original }) => [file, original]));
+  const endByStage = new Map(report.earlier_stages?.map(({ file, original }) => [file, original]));
   return (file) => {
     let [tone, [headline, explanation]] = summarizeFile(file);
     const [verdict, original] = [file.verdict, originalByCopy.get(file.name)];
     const isDoublePaid = doublePaidNames.has(original ?? file.name);
     if (original !== undefined && tone === "good") tone = "neutral";
+    const end = endByStage.get(original ?? file.name);
+    if (end !== undefined) [tone, headline] = ["neutral", `${headline}. Its end is ${end}`];
     if (isDoublePaid)
       [tone, explanation] = ["bad", "A quorum confirmed this outcome, but the same reference settled more than once."];
     if (verdict?.verdict === "valid" && report.disputed_height && verdict.height >= report.disputed_height) {

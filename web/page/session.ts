@@ -29,6 +29,12 @@ function detectRole(name: string, bytes: Uint8Array): "anchor" | "proof" | undef
   return GENESIS_PATTERN.test(text) || /genesis[^/]*\.json/i.test(name) ? "anchor" : undefined;
 }
 
+/** Reports whether a damaged file has the name or the members of a genesis, and nothing of a proof. */
+function resemblesOnlyAGenesis(name: string, bytes: Uint8Array): boolean {
+  const text = new TextDecoder().decode(bytes);
+  return !PROOF_PATTERN.test(text) && (/genesis/i.test(name) || /"(firms|accounts_hash)"\s*:/.test(text));
+}
+
 /** Reads one byte more than the limit, which the verifier then refuses. */
 async function readBytes(content: Blob): Promise<Uint8Array> {
   return new Uint8Array(await content.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
@@ -50,6 +56,9 @@ export class Session {
   private notices: string[] = [];
   /** The notices of damaged files that have no row. Later selections keep them. */
   private readonly unlistedFileNotices = new Set<string>();
+  /** Those of files that can be nothing but a genesis, which a loaded trust anchor replaces. */
+  private readonly genesisNotices = new Set<string>();
+  private readonly subdirectoryNotices = new Set<string>();
   private files: FileResult[] = [];
   private readonly nameCounts = new Map<string, number>();
   private readonly uncheckedContents = new Map<FileResult, Blob>();
@@ -57,13 +66,22 @@ export class Session {
   constructor(private readonly reportProgress: (progress: Progress) => void) {}
 
   getState(): SessionState {
-    const notices = [...new Set([...this.unlistedFileNotices, ...this.notices])];
+    const notices = [
+      ...new Set([
+        ...this.unlistedFileNotices,
+        ...(this.anchor ? [] : this.genesisNotices),
+        ...this.subdirectoryNotices,
+        ...this.notices,
+      ]),
+    ];
     return { anchor: this.anchor, notices, files: this.files, report: this.audit?.buildReport() };
   }
 
   clearProofs(): void {
     [this.files, this.notices, this.audit] = [[], [], this.anchor && new Audit(this.anchor)];
     this.unlistedFileNotices.clear();
+    this.genesisNotices.clear();
+    this.subdirectoryNotices.clear();
     this.nameCounts.clear();
     this.uncheckedContents.clear();
   }
@@ -73,6 +91,13 @@ export class Session {
     const anchorFiles: AnchorFile[] = [];
     for (const [index, { name, content }] of inputs.entries()) {
       this.reportProgress({ description: `Reading file ${index + 1} of ${inputs.length}`, fraction: index / inputs.length });
+      const subdirectory = /^[^/]+\/[^/]+(?=\/)/.exec(name)?.[0];
+      if (subdirectory !== undefined) {
+        this.subdirectoryNotices.add(
+          `The subfolder ${escapeInvisible(subdirectory)} was skipped. Choose it too to check its files.`,
+        );
+        continue;
+      }
       const file: FileResult = { name: escapeInvisible(name) };
       const bytes = await this.readFile(file, content);
       if (bytes && isReceiptSet(bytes)) file.error = RECEIPT_SET_ADVICE;
@@ -128,7 +153,7 @@ export class Session {
         const notice = `${fileName} is a damaged genesis or checkpoint, and was not loaded. Get it again from a source that you trust. Cause: ${error.message}.`;
         // Beside any other file it may be an altered proof, and a summary that left it out would call the others all.
         if (this.anchor || this.files.length > 0 || anchorFiles.length > 1) this.listFile({ name: fileName }, content);
-        else this.unlistedFileNotices.add(notice);
+        else (resemblesOnlyAGenesis(fileName, bytes) ? this.genesisNotices : this.unlistedFileNotices).add(notice);
         notices.push(notice);
         return [];
       }

@@ -27,7 +27,7 @@ for (const [commandLine, expectedStatus, expectedText] of [
   ["--genesis proofs/valid/commit.json proofs/genesis.json", 2, /commit\.json: checkpoint\.kind is not "checkpoint"/],
   [
     "--genesis evidence/genesis.json evidence/payments/paid-at-2.json evidence/payments/paid-at-5.json",
-    0,
+    5,
     /^Double payment proven[^]*a receipt of height 2 or/,
   ],
   [
@@ -37,6 +37,9 @@ for (const [commandLine, expectedStatus, expectedText] of [
   ],
   ["--genesis proofs/genesis.json ../web/page", 2, /has no .json file/],
   ["--genesis proofs/genesis.json proofs/valid/receipt-action.json", 0, /not a payment[^]*Status: +applied/],
+  ["--genesis proofs/genesis.json proofs/valid/receipt-insufficient-funds.json", 4, /No money moved/],
+  ["--genesis proofs/genesis-4.json proofs/valid/receipt-waiting.json", 3, /waiting, not settled/],
+  ["--genesis evidence/genesis.json evidence", 1, /Skipped \d+ subdirectories/],
   ["--genesis proofs/genesis.json absent.json", 2, /no such file/],
   ["proofs/valid/commit.json", 2, /Usage/],
 ] as const) {

@@ -10,7 +10,7 @@ import { existsSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, 
 import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
 import { isDeepStrictEqual, parseArgs } from "node:util";
-import { Audit, formatJson, isConsistent, isProven, parseAnchor, ProofError, verifyFiles } from "../verifier/index.js";
+import { Audit, formatJson, getExitStatus, isConsistent, parseAnchor, ProofError, verifyFiles } from "../verifier/index.js";
 import { listVectors, type Case } from "./cases.js";
 import { Forger } from "./forger.js";
 import { mutateFile } from "./mutation.js";
@@ -113,7 +113,7 @@ function runOwnVerifier({ anchor, files }: Case): Result {
       return { exitStatus: isConsistent(report) ? 0 : 1, verdict: parseVerdict(formatJson(report)) };
     }
     const verdict = verifyFiles(parseAnchor(anchor), getElement(files, 0), files[1]);
-    return { exitStatus: isProven(verdict) ? 0 : 1, verdict: parseVerdict(formatJson(verdict)) };
+    return { exitStatus: getExitStatus(verdict), verdict: parseVerdict(formatJson(verdict)) };
   } catch (error) {
     if (error instanceof ProofError) return { exitStatus: 2, verdict: { reason: error.message } };
     throw error;

@@ -184,7 +184,7 @@ void test("a proof that conflicts with two earlier receipts is a fork, and a rep
   await addPayments("paid-at-2", "first-leg-at-4");
   await waitForResult("Not checked yet");
   await addVectors("evidence/genesis.json");
-  assert.match(await waitForResult("All 2 files are valid"), /a receipt of height 2 or a commit proof of height 3/);
+  assert.match(await waitForResult("Of 2 files, 1 settled leg has no file"), /a receipt of height 2 or a commit proof of height 3/);
   await addPayments("other-branch-commit-at-4");
   assert.match(await waitForResult("Conflict proven: 1 fork"), /Fork at height 4: first-leg-at-4.json against other-branch/);
   await addPayments("paid-at-5");
@@ -246,7 +246,8 @@ void test("a directory of hundreds of files shows progress, totals and its one f
   const earlierFile = forger.signProof(branch.slice(0, 1), "commit");
   assert.ok(ownFile && otherFile);
   mkdirSync(join(directory, "january"), { recursive: true });
-  for (let index = 0; index < 300; index++) writeFileSync(join(directory, "january", `${index}.json`), earlierFile);
+  writeFileSync(join(directory, "january", "0.json"), earlierFile);
+  for (let index = 0; index < 300; index++) writeFileSync(join(directory, `${index}.json`), earlierFile);
   for (const [name, bytes] of Object.entries({
     "genesis.json": encodeFile(forger.genesis),
     "ours.json": ownFile,
@@ -258,13 +259,14 @@ void test("a directory of hundreds of files shows progress, totals and its one f
   }
   const expectResults = async () => {
     assert.match(await waitForResult("Conflict proven: 1 fork"), /Files\s+303\s+Valid\s+302\s+Prove nothing\s+1\s/);
+    await waitForNotice(/subfolder receipts\/january was skipped/);
     const rows = await listFileRows();
     assert.equal(rows.length, 303);
     assert.deepEqual(rows.slice(0, 4), [
       "bad | receipts/ours.json | Disputed. Part of a fork",
       "bad | receipts/theirs.json | Disputed. Part of a fork",
       "warning | receipts/notes.txt | Not a proof",
-      "good | receipts/january/0.json | Valid commit proof",
+      "good | receipts/0.json | Valid commit proof",
     ]);
   };
   await page.goto(PAGE_URL);
@@ -313,7 +315,7 @@ void test("a receipt set and files that only resemble a trust anchor are listed 
   await page.goto(PAGE_URL);
   await addVectors("proofs/genesis.json");
   await addFiles({ "day.receipts": Buffer.from('zuvaro-receipts\n{"format":"zuvaro-proof"}') });
-  await page.getByText("cannot read receipt sets").waitFor();
+  assert.match(await waitForResult("Receipt set: not checked"), /cannot read receipt sets/);
   await page.click("#clear");
   await addFiles({
     "parameters.json": Buffer.from('{"parameters":{}}'),
@@ -334,6 +336,40 @@ void test("files that only resemble a trust anchor stay reported when proofs fol
   await addFiles({ "good.json": receipt, "copy.json": receipt });
   await waitForResult("Of 3 files, 1 file proves nothing");
   await waitForNotice(/first\.json is a damaged genesis/);
+});
+
+void test("a good genesis replaces the warning about a damaged one", async () => {
+  await page.goto(PAGE_URL);
+  await addFiles({ "genesis.json": readFileSync(join(VECTORS_DIRECTORY, "proofs/genesis.json")).subarray(0, 900) });
+  await waitForNotice(/is a damaged genesis/);
+  await addVectors("proofs/genesis.json", "proofs/valid/receipt-settled.json");
+  await waitForResult("Valid receipt: settled");
+  assert.equal(await page.locator("#notices").innerText(), "");
+});
+
+void test("two proofs that are too far apart are undetermined", async () => {
+  await page.goto(PAGE_URL);
+  const pair = ["first", "second"].map((side) => `evidence/undetermined/commits-of-one-chain.${side}.json`);
+  await addVectors("evidence/genesis.json", ...pair);
+  await waitForResult("Undetermined: both files are valid");
+  assert.equal(await page.locator(".banner.good").count(), 0);
+});
+
+void test("the totals say which legs they leave out", async () => {
+  await page.goto(PAGE_URL);
+  await addVectors("evidence/genesis.json");
+  await addPayments("first-leg-at-4", "cycle-credit-at-6");
+  assert.match(await waitForResult("1 settled leg has no file"), /that no file has\s+1\s[^]*positions of cycles\s+1\s/);
+});
+
+void test("a fork that names nobody has one height and a next step", async () => {
+  await page.goto(PAGE_URL);
+  const pair = ["first", "second"].map((side) => `evidence/fork_unattributed/commit-below-a-parent.${side}.json`);
+  await addVectors("evidence/genesis.json", ...pair);
+  assert.match(
+    await waitForResult("Conflict proven"),
+    /Fork at height (\d+)[^]*?\nHeight\s+\1\s[^]*Next step: compare a receipt of height \1 /,
+  );
 });
 
 void test("a hidden JSON file of a directory is checked", async (context) => {

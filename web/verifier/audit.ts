@@ -8,7 +8,15 @@ import { getBasis } from "./history.js";
 import { findDoublePayments, findFurtherProof, groupByKey, type ProvenReceipt } from "./payments.js";
 import { STATEMENT_TYPES, type Statement } from "./schema.js";
 import type { ProgressListener } from "./validators.js";
-import { isProven, type Basis, type DoublePayment, type FurtherProof, type Verdict } from "./verdict.js";
+import {
+  isInterim,
+  isProven,
+  NON_FINAL_STATUSES,
+  type Basis,
+  type DoublePayment,
+  type FurtherProof,
+  type Verdict,
+} from "./verdict.js";
 
 const MAX_COMPARED_CERTIFICATES = 8;
 
@@ -33,6 +41,11 @@ export interface AuditReport {
   disputed_counts: Record<string, number>;
   settled_amounts: Record<string, string>;
   copies: { file: string; original: string }[];
+  /** The waiting and pending receipts whose end is in `original`. The counts omit them. */
+  earlier_stages: AuditReport["copies"] | undefined;
+  /** The legs of settled groups and trades that no file has, and the settled positions of cycles. The amounts omit both. */
+  missing_leg_count: number | undefined;
+  cycle_position_count: number | undefined;
   failures: { file: string; verdict: Verdict["verdict"]; reason: string | undefined }[];
   /** Nothing is final from this height on. */
   disputed_height: bigint | undefined;
@@ -67,6 +80,29 @@ function sumSettledTransfers(receipts: readonly ProvenReceipt[]): Record<string,
       group[0].asset,
       String(group.reduce((sum, { amount }) => sum + BigInt(amount), 0n)),
     ]),
+  );
+}
+
+function countOmittedLegs(receipts: readonly ProvenReceipt[]): Pick<AuditReport, "missing_leg_count" | "cycle_position_count"> {
+  const grouped = receipts.filter(({ outcome }) => outcome.status === "settled" && outcome.group_size > 0n);
+  const legs = grouped.filter(({ outcome }) => outcome.kind === "transfer" || outcome.kind === "reference");
+  const missingCount = groupByKey(legs, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index - outcome.group_index}`)
+    .map((group) => Number(group[0].outcome.group_size) - group.filter(({ outcome }) => outcome.kind === "transfer").length)
+    .reduce((sum, count) => sum + count, 0);
+  const omitZero = (count: number) => (count === 0 ? undefined : count);
+  return { missing_leg_count: omitZero(missingCount), cycle_position_count: omitZero(grouped.length - legs.length) };
+}
+
+/** Maps each waiting or pending receipt to the first receipt of its end, if there is one. */
+function findEnds(receipts: readonly ProvenReceipt[]): Map<ProvenReceipt, ProvenReceipt> {
+  const getKey = ({ outcome }: ProvenReceipt) => `${outcome.firm} ${(outcome.transfer ?? outcome.action)?.reference ?? ""}`;
+  const finals = receipts.filter(({ outcome }) => !isInterim(outcome) && !NON_FINAL_STATUSES.includes(outcome.status));
+  const endByKey = new Map(groupByKey(finals, getKey).map(([end]) => [getKey(end), end]));
+  return new Map(
+    receipts.flatMap((receipt) => {
+      const end = isInterim(receipt.outcome) ? endByKey.get(getKey(receipt)) : undefined;
+      return end ? [[receipt, end] as const] : [];
+    }),
   );
 }
 
@@ -210,13 +246,19 @@ export class Audit {
     const originals = positions.map(([original]) => original);
     const originalByCopy = new Map(positions.flatMap(([original, ...copies]) => copies.map((copy) => [copy, original.file])));
     const isDisputed = ({ height }: ProvenReceipt) => disputedHeight !== undefined && height >= disputedHeight;
+    const ends = findEnds(originals.filter((receipt) => !isDisputed(receipt)));
+    const counted = originals.filter((receipt) => !ends.has(receipt));
+    const undisputed = counted.filter((receipt) => !isDisputed(receipt));
     return {
       file_count: this.files.length,
       verdict_counts: countByKey(this.files, ({ verdict }) => verdict.verdict),
       basis: getBasis(this.anchor, this.isInHistory ?? false),
-      status_counts: countByKey(originals, (receipt) => (isDisputed(receipt) ? "disputed" : receipt.outcome.status)),
+      status_counts: countByKey(counted, (receipt) => (isDisputed(receipt) ? "disputed" : receipt.outcome.status)),
       disputed_counts: countByKey(originals.filter(isDisputed), ({ outcome }) => outcome.status),
-      settled_amounts: sumSettledTransfers(originals.filter((receipt) => !isDisputed(receipt))),
+      settled_amounts: sumSettledTransfers(undisputed),
+      earlier_stages:
+        ends.size > 0 ? [...ends].map(([stage, end]) => ({ file: stage.file ?? "", original: end.file ?? "" })) : undefined,
+      ...countOmittedLegs(undisputed),
       copies: this.receipts.flatMap((receipt) => {
         const original = originalByCopy.get(receipt);
         return original === undefined ? [] : { file: receipt.file, original };

@@ -9,8 +9,8 @@ import { labelErrors } from "./errors.js";
 import {
   Audit,
   formatJson,
+  getExitStatus,
   isConsistent,
-  isProven,
   MAX_FILE_BYTES,
   isReceiptSet,
   parseAnchor,
@@ -27,6 +27,7 @@ import {
   describeDispute,
   describeDoublePayment,
   describeFurtherProof,
+  describeOmissions,
   describeStatement,
   formatAmount,
   formatShare,
@@ -40,12 +41,15 @@ const USAGE = `Usage: node zuvaro-verify.mjs --genesis FILE (PROOF [PROOF2] | DI
 
 Checks a receipt, a commit proof, a balance proof or an evidence file against a genesis file or a
 checkpoint. Given two receipts, commit proofs or balance proofs, it finds the evidence between them, and any
-double payment. Given a directory, it checks each .json file in it, and exits with 0 only if each
-of them would and they hold no fork and no double payment.
+double payment. Given a directory, it checks each proof file in it, names what it skips, and exits with 0 only if each
+file proves something and they hold no fork and no double payment.
 
-Exit status 0: valid, culprits_named, fork_unattributed or double_payment.
+Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict, undetermined or untrusted.
-Exit status 2: usage error or unreadable file.`;
+Exit status 2: usage error or unreadable file.
+Exit status 3: one valid receipt, of an instruction that was still open.
+Exit status 4: one valid receipt, of a payment or an action that failed.
+Exit status 5: double_payment.`;
 
 /** Reads at most one byte more than the limit, which the parser then refuses. */
 async function readBoundedFile(path: string): Promise<Uint8Array> {
@@ -84,6 +88,7 @@ function formatAuditReport(report: AuditReport): string {
     ...report.failures.map(({ file, verdict, reason = "" }) => `${file} is ${verdict}: ${reason}`),
     ...report.copies.map(({ file, original }) => `${file} is a copy of ${original}; its outcome counts once`),
     ...Object.entries(report.settled_amounts).map(([asset, amount]) => `Settled: ${formatAmount(amount, asset)}`),
+    ...describeOmissions(report).map((row) => row.join(": ")),
     describeBasis(report.basis).join(": "),
     ...(report.disputed_height ? [`FORK: ${describeDispute(report.disputed_height)}`] : []),
     ...report.forks.map(
@@ -97,9 +102,23 @@ function formatAuditReport(report: AuditReport): string {
   return [lines.map(escapeInvisible).join("\n"), ...doublePayments].join("\n\nDOUBLE PAYMENT\n");
 }
 
-async function auditDirectory(anchor: Anchor, directory: string): Promise<AuditReport> {
+/** Knows a file by its extension, or else by its content. A hidden file may be the rest of an interrupted write. */
+async function isProofFile(directory: string, name: string): Promise<boolean> {
+  if (/\.(json|receipts)$/i.test(name)) return true;
+  const path = join(directory, name);
+  if (name.startsWith(".") || !(await stat(path).catch(() => undefined))?.isFile()) return false;
+  const start = await buffer(createReadStream(path, { end: 4095 }));
   // A report that skipped a receipt set would leave out its receipts, so reading one fails.
-  const names = (await readdir(directory)).filter((name) => /\.(json|receipts)$/i.test(name)).sort();
+  return isReceiptSet(start) || /^\s*{[^]*"zuvaro-proof"/.test(start.toString());
+}
+
+async function auditDirectory(anchor: Anchor, directory: string): Promise<AuditReport> {
+  const [names, skippedNames]: [string[], string[]] = [[], []];
+  for (const name of (await readdir(directory)).sort()) ((await isProofFile(directory, name)) ? names : skippedNames).push(name);
+  if (skippedNames.length > 0) {
+    const examples = skippedNames.slice(0, 20).map(escapeInvisible).join(", ");
+    console.error(`Skipped ${skippedNames.length} subdirectories or files that are no proofs, such as ${examples}`);
+  }
   if (names.length === 0) throw new Error(`directory ${directory} has no .json file`);
   const audit = new Audit(anchor);
   for (const name of names) audit.addFile(name, await readBoundedFile(join(directory, name)));
@@ -132,7 +151,7 @@ async function runCommand(): Promise<number> {
     secondPath === undefined ? undefined : await readBoundedFile(secondPath),
   );
   console.log(values.json ? formatJson(verdict) : formatReport(anchor, verdict));
-  return isProven(verdict) ? 0 : 1;
+  return getExitStatus(verdict);
 }
 
 process.exitCode = await runCommand().catch((error: unknown) => {

@@ -8,4 +8,4 @@ export { Audit, isConsistent, type AuditReport, type Fork } from "./audit.js";
 export { ProofError } from "./errors.js";
 export { isReceiptSet, RECEIPT_SET_ADVICE, verifyFiles } from "./files.js";
 export { formatJson, MAX_FILE_BYTES } from "./json.js";
-export { isProven, type Culprit, type Verdict } from "./verdict.js";
+export { getExitStatus, isProven, type Culprit, type Verdict } from "./verdict.js";

@@ -1,9 +1,19 @@
 /** The wording of a verdict, shared by the command and the page. */
+import type { AuditReport } from "./audit.js";
 import { splitAsset } from "./encoding.js";
 import { escapeInvisible } from "./json.js";
 import type { SignedStatement } from "./schema.js";
 import { sumPower } from "./validators.js";
-import type { Basis, Culprit, DoublePayment, FurtherProof, Payment, ProvenOutcome, Verdict } from "./verdict.js";
+import {
+  NON_FINAL_STATUSES,
+  type Basis,
+  type Culprit,
+  type DoublePayment,
+  type FurtherProof,
+  type Payment,
+  type ProvenOutcome,
+  type Verdict,
+} from "./verdict.js";
 
 export type Row = [label: string, value: string];
 
@@ -13,15 +23,6 @@ export interface FirmShare {
   power: bigint;
   culprits: Culprit[];
 }
-
-// These statuses do not use the reference, so the transfer can have another outcome as well.
-const NON_FINAL_STATUSES: ProvenOutcome["status"][] = [
-  "duplicate_reference",
-  "repeated_batch",
-  "unauthorized",
-  "group_refused",
-  "queue_full",
-];
 
 const NON_FAILURE_SUMMARIES: Partial<Record<ProvenOutcome["status"], Row>> = {
   settled: ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."],
@@ -173,6 +174,16 @@ export function describeBasis({ kind, epoch, height, time }: Basis): Row {
     checkpoint_history: `The history of ${checkpoint}, which no validator key can alter.`,
   };
   return ["Rests on", descriptions[kind]];
+}
+
+/** Returns what the settled amounts of `report` leave out. */
+export function describeOmissions(report: AuditReport): Row[] {
+  const counts: [string, number | undefined][] = [
+    ["Not in the total, legs of settled groups or trades that no file has", report.missing_leg_count],
+    ["Not in the total, settled positions of cycles", report.cycle_position_count],
+    ["Waiting or pending receipts that count only by their end", report.earlier_stages?.length],
+  ];
+  return counts.flatMap(([label, count]): Row[] => (count === undefined ? [] : [[label, String(count)]]));
 }
 
 export function describeDispute(disputedHeight: bigint): string {

@@ -91,7 +91,30 @@ export function createVerdict(verdict: Verdict["verdict"], members: Partial<Verd
   return { verdict, class: "", height: 0n, culprits: [], culprit_power: 0n, total_power: 0n, ...members };
 }
 
-/** Reports whether the files prove something, which is exit status 0. */
+/** Reports whether the files prove something. */
 export function isProven({ verdict }: Verdict): boolean {
   return ["valid", "culprits_named", "fork_unattributed", "double_payment"].includes(verdict);
+}
+
+// These statuses do not use the reference, so the transfer can have another outcome as well.
+export const NON_FINAL_STATUSES: ProvenOutcome["status"][] = [
+  "duplicate_reference",
+  "repeated_batch",
+  "unauthorized",
+  "group_refused",
+  "queue_full",
+];
+
+export function isInterim({ status }: ProvenOutcome): boolean {
+  return status === "waiting" || status === "pending";
+}
+
+/** Returns the exit status of the command, by docs/verdicts.md. */
+export function getExitStatus(verdict: Verdict): number {
+  const { outcome } = verdict;
+  if (!isProven(verdict)) return 1;
+  if (verdict.verdict === "double_payment") return 5;
+  if (!outcome || outcome.status === "settled" || outcome.status === "applied") return 0;
+  if (isInterim(outcome)) return 3;
+  return outcome.kind === "action" && ["approved", "withdrawn"].includes(outcome.status) ? 0 : 4;
 }

@@ -99,7 +99,7 @@ func listRequiredAncestors(command *cobra.Command, paths []string) (heights []ty
 	for _, path := range paths {
 		directory, names := "", []string{path}
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			proofNames, setNames, err := listProofFiles(path)
+			proofNames, setNames, err := listProofFiles(path, command.ErrOrStderr())
 			if err != nil {
 				return nil, err
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -82,11 +83,18 @@ func exportReceipt(content []byte, reference string, position types.Position) ([
 }
 
 // findReference fails unless exactly one outcome of set has reference, which is unique only within a firm.
+// The end of an instruction replaces its waiting or pending outcome.
 func findReference(set *verify.ReceiptSet, reference string) (types.Position, error) {
 	var matches []types.Position
 	for _, spelling := range listReferenceSpellings(reference) {
+		hasEnd := map[types.FirmID]bool{}
+		for _, outcome := range set.GetOutcomes() {
+			if outcome.GetReference() == spelling && outcome.Status.UsesReference() && !outcome.Status.IsInterim() {
+				hasEnd[outcome.Firm] = true
+			}
+		}
 		for position, outcome := range set.GetOutcomes() {
-			if outcome.GetReference() == spelling {
+			if outcome.GetReference() == spelling && (!outcome.Status.IsInterim() || !hasEnd[outcome.Firm]) {
 				matches = append(matches, position)
 			}
 		}
@@ -114,15 +122,19 @@ func readReceiptSet(path string) ([]byte, error) {
 
 // isReceiptSet reports whether path is a regular file that starts as a receipt set does.
 func isReceiptSet(path string) bool {
+	return strings.HasPrefix(readFileStart(path), verify.ReceiptSetPrefix)
+}
+
+// readFileStart returns the first 4 KiB of a regular file that can be read, and otherwise "".
+func readFileStart(path string) string {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return false // Reading from a pipe would consume it.
+		return "" // Reading from a pipe would consume it.
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return ""
 	}
 	defer file.Close()
-	prefix := make([]byte, len(verify.ReceiptSetPrefix))
-	_, err = io.ReadFull(file, prefix)
-	return err == nil && string(prefix) == verify.ReceiptSetPrefix
+	start, _ := io.ReadAll(io.LimitReader(file, 4<<10)) // The bytes before an error suffice.
+	return string(start)
 }

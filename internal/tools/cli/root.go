@@ -25,6 +25,8 @@ const (
 	exitUsage = 2
 	// exitOpen means that nothing failed, but an instruction has not settled yet.
 	exitOpen = 3
+	// exitUnsettled means that a valid receipt proves a failure, and exitDoublePayment that two prove a double payment.
+	exitUnsettled, exitDoublePayment = 4, 5
 )
 
 func newRootCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -32,7 +33,7 @@ func newTransferGetCommand() *cobra.Command {
 		Use:   "get {--firm NAME --reference TEXT | --position HEIGHT:INDEX}",
 		Short: "Fetch and verify the receipt of a transfer",
 		Long: "The reference of a posted group gives its rows once it has ended. --receipt and --json give the first row.\n" +
-			"The exit status is 3 for the reference of a waiting row, or of an open trade, cycle or post of zuvaro instruction.",
+			"The exit status is 3 if the row or instruction is open, and 4 if it has failed.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
 	}
@@ -63,16 +64,15 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := printReceipt(command, c, &result, l.receiptPath, l.isJSON); err != nil || l.position.Height != 0 {
-		return err
+	err = printReceipt(command, c, &result, l.receiptPath, l.isJSON)
+	if err == nil && l.position.Height == 0 && !l.isJSON {
+		if result.IsOpen() {
+			err = l.printOpenState(command, c)
+		} else {
+			err = printFurtherRows(command, c, &result)
+		}
 	}
-	if result.IsOpen() {
-		return l.printOpenState(command, c, result.Status)
-	}
-	if l.isJSON {
-		return nil
-	}
-	return printFurtherRows(command, c, &result)
+	return cmp.Or(err, checkSettled(result.GetOutcome().Kind, result.GetOutcome().Status))
 }
 
 // findByReference also tries the spelling under which a payment file pays the reference, and those that a CSV export
@@ -116,20 +116,12 @@ func printReceipt(command *cobra.Command, c *client.Client, result *client.Resul
 	return printVerdict(command, verify.CheckProofs(anchor, receipt), isJSON)
 }
 
-// printOpenState prints what the instruction waits for. It returns exitOpen, except for a posted group, whose commands exit with 0 while it is pending.
-func (l *transferLookup) printOpenState(command *cobra.Command, c *client.Client, status string) error {
+// printOpenState prints what the instruction waits for.
+func (l *transferLookup) printOpenState(command *cobra.Command, c *client.Client) error {
 	// The list is empty if the instruction has just ended, or if the node is of a release that lists only groups.
 	instructions, _ := listInstructions(command.Context(), c, client.InstructionQuery{Submitter: l.firm, Reference: l.reference})
-	if len(instructions) > 0 && instructions[0].Kind != client.KindPostedGroup {
-		if !l.isJSON {
-			printInstruction(command.OutOrStdout(), &instructions[0])
-		}
-		return &exitError{code: exitOpen}
-	}
-	if status == client.StatusWaiting {
-		return &exitError{code: exitOpen}
-	}
-	if l.isJSON {
+	if len(instructions) > 0 && (instructions[0].Kind != client.KindPostedGroup || instructions[0].ID == (action.GroupID{})) {
+		printInstruction(command.OutOrStdout(), &instructions[0])
 		return nil
 	}
 	return l.printPostedGroup(command, c)

@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -16,9 +18,11 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+const maxSkippedNames = 20
+
 // verifyDirectory checks each proof file in directory, compares them, and prints one report.
 func verifyDirectory(command *cobra.Command, anchor *verify.Anchor, directory string, isJSON bool) error {
-	names, setNames, err := listProofFiles(directory)
+	names, setNames, err := listProofFiles(directory, command.ErrOrStderr())
 	if err != nil {
 		return newUsageError(err)
 	}
@@ -45,7 +49,8 @@ func auditFiles(command *cobra.Command, anchor *verify.Anchor, directory string,
 	return err
 }
 
-func listProofFiles(directory string) (names, setNames []string, err error) {
+// listProofFiles knows a file by its extension, or else by its content. It names the entries that it skips in warnings.
+func listProofFiles(directory string, warnings io.Writer) (names, setNames []string, err error) {
 	file, err := os.Open(directory)
 	if err != nil {
 		return nil, nil, err
@@ -53,12 +58,26 @@ func listProofFiles(directory string) (names, setNames []string, err error) {
 	defer file.Close()
 	names, err = file.Readdirnames(0) // os.ReadDir takes three times the memory.
 	slices.Sort(names)
+	var skippedNames []string
 	names = slices.DeleteFunc(names, func(name string) bool {
-		if strings.EqualFold(filepath.Ext(name), "."+receiptSetExtension) {
-			setNames = append(setNames, name)
+		extension := strings.ToLower(filepath.Ext(name))
+		if extension == ".json" {
+			return false
 		}
-		return !strings.EqualFold(filepath.Ext(name), ".json")
+		// A hidden file may be the rest of an interrupted write.
+		switch start, isVisible := readFileStart(filepath.Join(directory, name)), !strings.HasPrefix(name, "."); {
+		case extension == "."+receiptSetExtension || (isVisible && strings.HasPrefix(start, verify.ReceiptSetPrefix)):
+			setNames = append(setNames, name)
+		case isVisible && strings.HasPrefix(strings.TrimLeft(start, "\uFEFF \t\r\n"), "{") && strings.Contains(start, strconv.Quote(verify.FileFormat)):
+			return false
+		case !strings.HasSuffix(name, ".lock") || start != "":
+			skippedNames = append(skippedNames, name)
+		}
+		return true
 	})
+	if len(skippedNames) > 0 {
+		fmt.Fprintf(warnings, "Skipped %d subdirectories or files that are no proofs, such as %q\n", len(skippedNames), skippedNames[:min(len(skippedNames), maxSkippedNames)])
+	}
 	if err == nil && len(names)+len(setNames) == 0 {
 		err = fmt.Errorf("directory %s has no .json file and no .%s file", directory, receiptSetExtension)
 	}

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
 
 func TestVerifyDirectoryCountsStatusesAndNamesFailures(t *testing.T) {
@@ -68,7 +70,7 @@ func TestVerifyReportsDoublePaymentsCopiesAndForksAcrossHeights(t *testing.T) {
 		expectedExitCode int
 		expectedPattern  string
 	}{
-		{[]string{"paid-at-2", "paid-at-5"}, false, 0, `double_payment[^$]*reference "INV-1" of firm00[^$]*height 5, index 0\nFurther proof: +get a receipt of height 2 or a commit proof of height 3 .*\n$`},
+		{[]string{"paid-at-2", "paid-at-5"}, false, exitDoublePayment, `double_payment[^$]*reference "INV-1" of firm00[^$]*height 5, index 0\nFurther proof: +get a receipt of height 2 or a commit proof of height 3 .*\n$`},
 		{[]string{"paid-at-2", "refused-at-4"}, false, 1, `undetermined[^$]*Further proof: .* source of the proof of height 4`},
 		{[]string{"paid-at-2", "paid-at-5"}, true, 1, `DOUBLE PAYMENT: reference "INV-1" of firm00\n +"paid-at-2.json": 1.00 USD [^$]*Further proof`},
 		{[]string{"paid-at-2", "paid-at-2-copy"}, true, 0, `Status settled: 1\n.* is a copy of .*\nSettled: 1.00 USD\nRests on: the genesis alone.*\n$`},
@@ -95,4 +97,35 @@ func TestVerifyReportsDoublePaymentsCopiesAndForksAcrossHeights(t *testing.T) {
 			t.Errorf("%v: exit code %d with %q, expected %d with %q", testCase.names, exitCode, output.String(), testCase.expectedExitCode, testCase.expectedPattern)
 		}
 	}
+}
+
+func TestVerifyAccountsForEveryFileAndLeg(t *testing.T) {
+	const sets = "../../testkit/processtest/testdata/formats/0.3.0/"
+	directory := t.TempDir()
+	copyFile := func(source, name string) {
+		chaintest.Must(0, os.WriteFile(filepath.Join(directory, name), chaintest.Must(os.ReadFile(source)), 0o600))
+	}
+	expectOutput := func(expectedExitCode int, expectedPattern string, arguments ...string) {
+		t.Helper()
+		var output bytes.Buffer
+		exitCode := Run(t.Context(), append([]string{"verify", "--genesis"}, arguments...), &output, &output)
+		if exitCode != expectedExitCode || !regexp.MustCompile("(?s)"+expectedPattern).MatchString(output.String()) {
+			t.Errorf("%q: exit code %d with %q, expected %d with %q", arguments, exitCode, output.String(), expectedExitCode, expectedPattern)
+		}
+	}
+	const payments, proofs = "../../../vectors/evidence/payments/", "../../../vectors/proofs/"
+	copyFile(payments+"first-leg-at-4.json", "leg.receipt")
+	copyFile(payments+"cycle-credit-at-6.json", "position")
+	copyFile("verify.go", "notes.txt")
+	chaintest.Must(0, os.Mkdir(filepath.Join(directory, "january"), 0o700))
+	expectOutput(0, `Skipped 2 .*"january" "notes.txt".*Files: 2.*that no file has: 1\n.*positions of cycles: 1\n`, payments+"../genesis.json", directory)
+	copyFile(sets+"day.receipts", "tuesday.set")
+	expectOutput(1, `Files: 3.*"tuesday.set" is untrusted`, payments+"../genesis.json", directory)
+	expectOutput(0, "Verdict valid: 2", sets+"home/genesis.json", sets+"day.receipts", filepath.Join(directory, "tuesday.set"))
+
+	expectOutput(0, "settled", proofs+"genesis.json", proofs+"valid/receipt-settled.json")
+	expectOutput(0, "applied", proofs+"genesis.json", proofs+"valid/receipt-action.json")
+	expectOutput(exitOpen, "waiting", proofs+"genesis-4.json", proofs+"valid/receipt-waiting.json")
+	expectOutput(exitUnsettled, "insufficient_funds", proofs+"genesis.json", proofs+"valid/receipt-insufficient-funds.json")
+	expectOutput(exitDoublePayment, "double_payment", payments+"../genesis.json", payments+"paid-at-2.json", payments+"paid-at-5.json")
 }

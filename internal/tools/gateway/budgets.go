@@ -23,6 +23,8 @@ const (
 	parseCostFactor = 8
 	// maxLargeReports bounds the larger reports that are being built or sent.
 	maxLargeReports = 3
+	// maxFeedReads bounds the pages of notifications that are being read and encoded. More would also take the payments' connections.
+	maxFeedReads = 8
 	// uploadIdleTimeout ends a larger message whose sender is silent.
 	uploadIdleTimeout = 10 * time.Second
 	// maxAnonymousAnswers bounds the unsent answers of one connection to requests without a token, and anonymousAnswerTimeout their age.

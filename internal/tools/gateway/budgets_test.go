@@ -5,6 +5,7 @@ import (
 	stdcrypto "crypto"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
@@ -123,4 +125,35 @@ func TestHealthFollowsTheKey(t *testing.T) {
 			time.Sleep(keyProbeInterval)
 		}
 	})
+}
+
+func TestConsumersShareAndBoundTheReadsOfTheFeed(t *testing.T) {
+	for cursorCount, expectedReadCount := range map[int]int32{1: 1, 50: maxFeedReads} {
+		synctest.Test(t, func(t *testing.T) {
+			var readCount, answerCount atomic.Int32
+			unblock := make(chan struct{})
+			g := &gateway{Config: Config{Timeout: time.Hour}, feedSlots: semaphore.NewWeighted(maxFeedReads)}
+			g.readFeed = func(_ context.Context, request client.FeedRequest) (*client.FeedPage, error) {
+				readCount.Add(1)
+				<-unblock
+				return &client.FeedPage{NextCursor: request.Cursor}, nil
+			}
+			const consumerCount = 100
+			for index := range consumerCount {
+				go func() {
+					cursor := fmt.Sprint("1:", index%cursorCount)
+					answer, err := g.handleNotifications(&exchange{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?cursor="+cursor, nil)})
+					if err == nil && answer.nextCursor == cursor {
+						answerCount.Add(1)
+					}
+				}()
+			}
+			synctest.Wait()
+			concurrentCount := readCount.Load()
+			close(unblock)
+			if synctest.Wait(); concurrentCount != expectedReadCount || answerCount.Load() != consumerCount {
+				t.Errorf("%d cursors had %d reads at once and %d right answers, expected %d and %d", cursorCount, concurrentCount, answerCount.Load(), expectedReadCount, consumerCount)
+			}
+		})
+	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -61,8 +62,12 @@ type gateway struct {
 	parseBudget  *semaphore.Weighted
 	reportSlots  *semaphore.Weighted
 	chainTag     chainTag
-	keyProbe     keyProbe
-	directory    directoryCache
+	feedSlots    *semaphore.Weighted
+	feedReads    singleflight.Group
+	// readFeed is that of Client.
+	readFeed  func(context.Context, client.FeedRequest) (*client.FeedPage, error)
+	keyProbe  keyProbe
+	directory directoryCache
 	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
 }
@@ -106,8 +111,8 @@ var routes = []route{
 func NewHandler(config Config) http.Handler {
 	g, mux := &gateway{
 		Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer),
-		parseBudget: semaphore.NewWeighted(maxParsedBytes), reportSlots: semaphore.NewWeighted(maxLargeReports),
-		chainTag: newChainTag(config.Genesis),
+		parseBudget: semaphore.NewWeighted(maxParsedBytes), reportSlots: semaphore.NewWeighted(maxLargeReports), feedSlots: semaphore.NewWeighted(maxFeedReads),
+		chainTag: newChainTag(config.Genesis), readFeed: config.Client.ReadFeed,
 	}, http.NewServeMux()
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {

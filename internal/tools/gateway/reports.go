@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -139,18 +140,34 @@ func (g *gateway) handleNotifications(request *exchange) (answer response, err e
 	if err != nil {
 		return response{}, err
 	}
+	cursor, err := g.chainTag.parseCursor(request.URL.Query())
+	if err != nil {
+		return response{}, err
+	}
+	// Consumers that follow the chain have the same cursor, and share one read. No caller can cancel it for the others.
+	select {
+	case read := <-g.feedReads.DoChan(fmt.Sprint(cursor, isJSON), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), g.Timeout)
+		defer cancel()
+		return g.readNotifications(ctx, cursor, isJSON)
+	}):
+		answer, _ = read.Val.(response)
+		return answer, read.Err
+	case <-request.Context().Done():
+		return response{}, fmt.Errorf("read the feed: %w", client.ErrTimeout)
+	}
+}
+
+func (g *gateway) readNotifications(ctx context.Context, cursor types.Position, isJSON bool) (answer response, err error) {
+	if err := g.feedSlots.Acquire(ctx, 1); err != nil {
+		return response{}, fmt.Errorf("the gateway is busy with notifications at other cursors: %w", err)
+	}
+	defer g.feedSlots.Release(1)
+	page, err := g.readFeed(ctx, client.FeedRequest{Firm: g.Firm, Cursor: cursor, Follow: true})
+	if err != nil {
+		return response{}, err
+	}
 	tag := g.chainTag
-	cursor, err := tag.parseCursor(request.URL.Query())
-	if err != nil {
-		return response{}, err
-	}
-	page, err := g.Client.ReadFeed(request.Context(), client.FeedRequest{Firm: g.Firm, Cursor: cursor, Follow: true})
-	if err != nil {
-		return response{}, err
-	}
-	if err := g.reserveReport(request, len(page.Entries)); err != nil {
-		return response{}, err
-	}
 	entries := make([]client.Entry, len(page.Entries))
 	for index := range entries {
 		entries[index] = page.Entries[index].Entry
