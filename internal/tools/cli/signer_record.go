@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 
@@ -50,7 +51,7 @@ receipts with --receipts, and the command refuses a height below any of them.`,
 			}
 			if command.Flags().Changed("agreed-height") {
 				declarations.AgreedHeight = new(types.Height(agreedHeight))
-				if err := checkAgreedHeight(home.Genesis, *declarations.AgreedHeight, receiptDirectories); err != nil {
+				if err := checkAgreedHeight(home.Genesis, *declarations.AgreedHeight, receiptDirectories, command.ErrOrStderr()); err != nil {
 					return err
 				}
 			}
@@ -75,13 +76,13 @@ receipts with --receipts, and the command refuses a height below any of them.`,
 }
 
 // checkAgreedHeight refuses a height below a proof in directories. A file that does not verify is refused too.
-func checkAgreedHeight(genesis *types.Genesis, agreedHeight types.Height, directories []string) error {
+func checkAgreedHeight(genesis *types.Genesis, agreedHeight types.Height, directories []string, warnings io.Writer) error {
 	anchor, err := verify.NewGenesisAnchor(genesis, verify.NewCachingScheme(types.BLSScheme{}))
 	if err != nil {
 		return err
 	}
 	for _, directory := range directories {
-		names, setNames, err := listProofFiles(directory)
+		names, setNames, err := listProofFiles(directory, warnings)
 		if err != nil {
 			return newUsageError(err)
 		}
