@@ -23,7 +23,7 @@ The ledger records a payment's accounts, amount, `EndToEndId` and message hash, 
 |---|---|---|
 | States nothing that differs | The payment's status | It is cancelled |
 | States another amount or currency | `RJCT` `AM05`, as its resend would get | `RJCR` `other_payment` |
-| States another `EndToEndId`, or another amount for a return | `PDNG` | `RJCR` `other_payment` |
+| States another `EndToEndId` or only other firms, or another amount for a return | `PDNG` | `RJCR` `other_payment` |
 | Is a return without `RtrId` with other bytes, or asks about such a return | `PDNG` | It is cancelled, or nothing could cancel it |
 
 The first idea was `AM05` for every difference. But a cover repeats its payment under another `EndToEndId` and is paid, and a rebuilt return is paid too: a back office that books their rejection may pay again.

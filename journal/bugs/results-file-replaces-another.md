@@ -6,7 +6,7 @@
 
 **Cause.** Only the start of the header was compared.
 
-**Fix.** A results file is replaced only if it has the exact header, and no added cell or row. Unedited results of another payment file are still replaced: a daily job reuses one name, and a rerun of that file writes them again.
+**Fix.** A results file is replaced only if it has the exact header, and no added cell or row. It must also have a reference in common with the payment file, so a corrected file still replaces its results. The first fix left that out, for a daily job that reuses one name, and so kept replacing the results of other files against the promise.
 
 **Cost.** One more read of the old results.
 

@@ -120,6 +120,12 @@ type RepeatError struct {
 	error
 }
 
+// TermsError is the error of CheckUnused for a use with the identical reference and other terms.
+type TermsError struct {
+	Use
+	error
+}
+
 // CheckUnused returns an error that describes the use of which the row of query would be a duplicate, if there is one.
 // Without the terms of a use, any row with a lookalike reference counts as its duplicate. An error with ErrDamaged describes no use.
 func (f File) CheckUnused(query types.ReferenceQuery) error {
@@ -135,7 +141,7 @@ func (f File) findDuplicate(query types.ReferenceQuery) error {
 		}
 		err := fmt.Errorf("%q has %s", query.Reference, f.describeUse(use))
 		if !f.lacksTerms && query.Terms != 0 && !hasLookalike {
-			return fmt.Errorf("this row has not executed, because its reference was used with other content: %w", err)
+			return &TermsError{use, fmt.Errorf("this row has not executed, unless a default account has changed since: with other accounts or another amount, %w", err)}
 		}
 		if !f.lacksTerms && (query.Terms == 0 || (hasLookalike && lookalikeUse == use)) {
 			return &RepeatError{use, err}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -11,6 +13,9 @@ import (
 
 // minLegacyLifetime is less than the time in which a validator marks two heights, and more than a copy of the file takes.
 const minLegacyLifetime = 20 * time.Millisecond
+
+// maxLegacyBirthDelay is how much later than the parent of its marked height an original file can be born.
+const maxLegacyBirthDelay = 2 * time.Second
 
 // Origin holds the metadata of a file that tells it from its copies. It is zero on a file system other than vfs.OS.
 type Origin struct {
@@ -27,6 +32,12 @@ func ReadOrigin(fileSystem vfs.FS, path string) (Origin, error) {
 	return statOrigin(path)
 }
 
+func statInode(path string) (Origin, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return Origin{inode: status.Ino}, err
+}
+
 // getID prefers the birth time, because a new file often gets the inode number of a deleted one, and a mount can change it.
 func (o Origin) getID() uint64 {
 	if o.BirthTime.IsZero() {
@@ -35,14 +46,18 @@ func (o Origin) getID() uint64 {
 	return uint64(o.BirthTime.UnixNano())
 }
 
-// isCopy reports whether the file is not the one into which storedID was written. Release 0.5.0 wrote 0. Its file is a copy if
-// it was modified before its birth, or if it got two heights at once.
-func (o Origin) isCopy(storedID uint64, hasTwoHeights bool) bool {
+// isCopy reports whether the file is not the one into which storedID was written with mark. earlier is the other slot, or nil.
+// Release 0.5.0 wrote 0. Its file is a copy if it was modified before its birth, got two heights at once, or was born after both were marked.
+func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bool {
 	if storedID != 0 {
-		return storedID != o.getID()
+		return storedID != o.getID() && storedID != o.inode // An older kernel reports no birth time.
 	}
 	lifetime := o.modificationTime.Sub(o.BirthTime)
-	return !o.BirthTime.IsZero() && (lifetime < 0 || (hasTwoHeights && lifetime < minLegacyLifetime))
+	if o.BirthTime.IsZero() || earlier == nil {
+		return !o.BirthTime.IsZero() && lifetime < 0
+	}
+	return lifetime < 0 || (earlier.Position.Height != mark.Position.Height && lifetime < minLegacyLifetime) ||
+		(mark.Position.Height > 1 && o.BirthTime.Sub(mark.ParentTime.ToTime()) > maxLegacyBirthDelay)
 }
 
 // CheckRecord returns why the signer record may be older than the validator's last signature, or nil. mark is the result of Open,

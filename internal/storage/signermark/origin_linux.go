@@ -1,15 +1,21 @@
 package signermark
 
 import (
+	"errors"
 	"io/fs"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// statx is replaced in tests.
+var statx = unix.Statx
+
 func statOrigin(path string) (Origin, error) {
 	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_MTIME|unix.STATX_BTIME, &status); err != nil {
+	if err := statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_MTIME|unix.STATX_BTIME, &status); errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) {
+		return statInode(path) // The kernel or a seccomp filter lacks the call.
+	} else if err != nil {
 		return Origin{}, &fs.PathError{Op: "statx", Path: path, Err: err}
 	}
 	origin := Origin{inode: status.Ino, modificationTime: time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec))}

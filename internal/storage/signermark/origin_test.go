@@ -21,7 +21,9 @@ func signHeights(directory string, first, last types.Height) {
 	chaintest.Must(0, err)
 	witnesses := OpenWitnesses(vfs.OS{}, []string{directory}, chainID, crypto.Ed25519PublicKey{})
 	for height := first; height <= last; height++ {
-		chaintest.Must(0, file.Write(newRecord(height)))
+		record := newRecord(height)
+		record.ParentTime = types.Time(time.Now().UnixMilli())
+		chaintest.Must(0, file.Write(record))
 		witnesses.Advance(height)
 	}
 	chaintest.Must(0, file.Close())
@@ -86,6 +88,18 @@ func TestMarkOfRelease050IsToldFromItsCopies(t *testing.T) {
 		chaintest.Must(0, os.Chtimes(path, time.Time{}, chaintest.Must(ReadOrigin(vfs.OS{}, path)).BirthTime.Add(lifetime)))
 		if checkRecordAt(directory, 6) == nil {
 			t.Errorf("a copy that was modified %v after its birth is accepted", lifetime)
+		}
+	}
+}
+
+func TestSlowCopyOfAMarkOfRelease050IsBornAfterItsHeights(t *testing.T) {
+	mark, birthTime := newRecord(6), time.Now()
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(time.Second)}
+	for _, earlier := range []types.Height{5, 6} {
+		for parentDelay, expected := range map[time.Duration]bool{time.Hour: false, -time.Second: false, -time.Minute: true} {
+			if mark.ParentTime = types.Time(birthTime.Add(parentDelay).UnixMilli()); origin.isCopy(0, &mark, new(newRecord(earlier))) != expected {
+				t.Errorf("with the heights %d and 6, and a parent %v after the birth, isCopy is not %t", earlier, parentDelay, expected)
+			}
 		}
 	}
 }

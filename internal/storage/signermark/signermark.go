@@ -71,7 +71,7 @@ func (f *File) readMark() (highest *consensus.VotingState, err error) {
 		return nil, err
 	}
 	var storedID uint64
-	var hasTwoHeights bool
+	var earlier *consensus.VotingState
 	for slot := range slices.Chunk(content, slotBytes) {
 		if len(slot) < slotBytes || binary.BigEndian.Uint32(slot) != computeChecksum(slot) || types.Hash(slot[chainIDOffset:]) != f.chainID {
 			continue
@@ -81,16 +81,15 @@ func (f *File) readMark() (highest *consensus.VotingState, err error) {
 		if err != nil {
 			return nil, err
 		}
-		hasTwoHeights = highest != nil && highest.Position.Height != mark.Position.Height
-		if highest == nil || mark.Position.Compare(highest.Position) > 0 {
-			highest, storedID = mark, binary.BigEndian.Uint64(slot[fileIDOffset:])
+		if earlier = mark; highest == nil || mark.Position.Compare(highest.Position) > 0 {
+			earlier, highest, storedID = highest, mark, binary.BigEndian.Uint64(slot[fileIDOffset:])
 		}
 	}
 	if highest == nil {
 		return nil, nil
 	}
 	origin, err := ReadOrigin(f.fileSystem, f.path)
-	f.isCopy = origin.isCopy(storedID, hasTwoHeights)
+	f.isCopy = origin.isCopy(storedID, highest, earlier)
 	return highest, err
 }
 

@@ -250,12 +250,12 @@ func TestTradeReadsAsPaidOnlyOnceItHasSettled(t *testing.T) {
 	}
 	id := postTrade("trade")
 	findText(t, `Status: +(approved)`, c.runOnline(0, "group approve %s --firm firm01", id))
-	findText(t, `(?s)Status: +pending.*(waiting for firm02)`, c.runOnline(0, "transfer get --firm firm00 --reference trade --receipt %s", receipt))
-	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), receipt), `"status": "pending"`)
+	findText(t, `(?s)Status: +pending.*(waiting for firm02)`, c.runOnline(3, "transfer get --firm firm00 --reference trade --receipt %s", receipt))
+	expectText(t, runCommand(t, 3, "verify --genesis %s %s --json", c.getGenesisPath(), receipt), `"status": "pending"`)
 	findText(t, `Status: +(settled)`, c.runOnline(0, "group approve %s --firm firm02", id))
 	expectText(t, c.runOnline(0, "transfer get --firm firm00 --reference trade --receipt %s", receipt), "5.00 USD", "7.00 USD", "9.00 USD")
 	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), receipt), `"status": "settled"`, `"kind": "transfer"`)
 
 	findText(t, `Status: +(withdrawn)`, c.runOnline(0, "group withdraw %s --firm firm01", postTrade("cancelled")))
-	findText(t, `Status: +(withdrawn)`, c.runOnline(0, "transfer get --firm firm00 --reference cancelled"))
+	findText(t, `Status: +(withdrawn)`, c.runOnline(4, "transfer get --firm firm00 --reference cancelled"))
 }

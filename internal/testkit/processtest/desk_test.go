@@ -1,6 +1,7 @@
 package processtest
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -9,6 +10,9 @@ import (
 )
 
 // examples/settlement-day has the usual paths of these commands.
+// receiptExitCodes has the exit status of verify for a receipt with each status.
+var receiptExitCodes = map[string]int{"settled": 0, "waiting": 3, "pending": 3, "expired": 4, "withdrawn": 4}
+
 func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	t.Parallel()
 	options := devnettest.NewInitOptions(t, 4)
@@ -26,7 +30,7 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 		t.Helper()
 		for index, row := range readRows(t, resultsPath) {
 			expectText(t, row["status"], expectedStatuses[index])
-			expectText(t, runCommand(t, 0, "verify --json --genesis %s %s", c.getGenesisPath(), row["receipt"]), `"`+expectedStatuses[index]+`"`)
+			expectText(t, runCommand(t, receiptExitCodes[row["status"]], "verify --json --genesis %s %s", c.getGenesisPath(), row["receipt"]), `"`+expectedStatuses[index]+`"`)
 		}
 	}
 	expectText(t, c.runOnline(1, submit, payments, resultsPath, directory), "line 4: the deadline has passed", "1 of 3 rows did not settle", "1 of 3 rows are open")
@@ -65,6 +69,7 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 		expectText(t, c.runOnline(0, "trade affirm %s --counterparty firm02 --firm firm03 --follow", tradeID), `Trade "T-1": settled`)
 	}
 	c.runOnline(0, "instruction cancel T-2 --counterparty firm03 --firm firm02")
+	requireNoError(t, os.Remove(resultsPath))
 	c.runOnline(1, "trade post %s --deadline 1h --firm firm02 --out %s --receipts %s", trades, resultsPath, directory)
 	expectResults("settled", "settled", "withdrawn", "withdrawn")
 	expectBalance(t, c.Directory, "403", "1000001.00")

@@ -20,7 +20,7 @@ func TestUnknownDebitAccountOfASingleFirmFailsWithAReceipt(t *testing.T) {
 	if row["status"] != "unknown_account" {
 		t.Errorf("row %v: expected the status unknown_account", row)
 	}
-	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), row["receipt"]), `"valid"`, `"unknown_account"`, `"999"`)
+	expectText(t, runCommand(t, 4, "verify --genesis %s %s --json", c.getGenesisPath(), row["receipt"]), `"valid"`, `"unknown_account"`, `"999"`)
 	expectBalance(t, c.Directory, "201", "1000000.00")
 }
 

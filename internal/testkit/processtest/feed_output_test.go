@@ -131,7 +131,7 @@ func TestFeedRestartsBookEveryEntryOnce(t *testing.T) {
 	// The output ends once no process of the consumer is left.
 	settleRow("FEED-3")
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
-		feed := devnettest.NewCommand(t, newArguments("--exec", `cat | (trap '' TERM; echo started; sleep 20; echo booked)`)...)
+		feed := devnettest.NewCommand(t, newArguments("--exec", `cat | timeout 60 sh -c "trap '' TERM; echo started; sleep 20; echo booked"`)...)
 		reader, writer, err := os.Pipe()
 		requireNoError(t, err)
 		feed.Stdout, feed.Stderr = writer, writer

@@ -32,7 +32,7 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	t.Parallel()
 	options := devnettest.NewInitOptions(t, 4)
 	options.Overrides = append(options.Overrides, "index.statements=true")
-	options.BICs, options.DefaultAccounts = map[string]string{"firm00": "AAAAGB2LXXX", "firm01": "BBBBUS33XXX"}, []types.AccountID{101, 201}
+	options.BICs, options.DefaultAccounts = map[string]string{"firm00": "AAAAGB2LXXX", "firm01": "BBBBUS33XXX", "firm02": "CCCCDEFFXXX"}, []types.AccountID{101, 201}
 	cluster := devnettest.Start(t, options)
 	content, err := os.ReadFile(gatewaySamplePath)
 	requireNoError(t, err)
@@ -62,6 +62,10 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, sameTerms)), "<TxSts>ACCC<")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherAmount)), "<TxSts>RJCT<", "AM05")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherID)), "<TxSts>PDNG<", "INV-1001")
+	const payee, otherPayee = "<InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>", "<OrgnlTxRef><CdtrAgt><FinInstnId><BICFI>CCCCDEFF</BICFI></FinInstnId></CdtrAgt></OrgnlTxRef>"
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherPayee)), "<TxSts>PDNG<", "BBBBUS33XXX")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, payee+otherPayee)), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), otherPayee)), "other_payment")
 	expectCount(g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), otherAmount)+formatOriginal(getUETR(2), otherID)), "<Conf>RJCR<"), "other_payment", 2)
 
 	expectCount(g.expectAnswer(path, formatStatusRequest(originals), "<TxSts>ACCC<", "no outcome is known"), "waiting for funds", paymentCount-1)
@@ -74,6 +78,11 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	g.expectAnswer(path, strings.Replace(unnamedReturn, "MSG-1", "MSG-2", 1), "<TxSts>PDNG<", "RtrId")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, "<OrgnlGrpInf><OrgnlMsgId>MSG-2</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>")), "<TxSts>PDNG<")
 	g.expectAnswer(path, unnamedReturn, "<TxSts>ACCC<")
+
+	waitingReturn := strings.NewReplacer("<OrgnlEndToEndId>INV-1001</OrgnlEndToEndId>", "<RtrId>R?1</RtrId>", "1250.00", "9000000", "<NbOfTxs>", expiry+"<NbOfTxs>").Replace(unnamedReturn)
+	g.expectAnswer(path, waitingReturn, "waiting for funds")
+	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR,
+		"<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>R?1</OrgnlTxId>"+otherID)), "<TxCxlSts>ACCR<")
 
 	devnettest.Run(t, 3, "instruction", "post", "201:101:1.00:USD", "--deadline", "1h", "--firm", "firm00", "--reference", "POST", "--devnet", cluster.Directory)
 	g.expectAnswer("/v1/payments?reference=POST", "", "202 Accepted", `"status":"pending"`)

@@ -79,7 +79,7 @@ func (f formatFixture) checkSettlement(configPath string) {
 	}
 	genesisPath := f.getPath("home/genesis.json")
 	for reference, status := range settlementFixtureReceipts {
-		expectText(f.t, runCommand(f.t, 0, "verify --genesis %s %s --json", genesisPath, f.getSettlementPath(reference+".json")), `"valid"`, `"`+status+`"`)
+		expectText(f.t, runCommand(f.t, receiptExitCodes[status], "verify --genesis %s %s --json", genesisPath, f.getSettlementPath(reference+".json")), `"valid"`, `"`+status+`"`)
 	}
 	runCommand(f.t, 0, "archive verify --genesis %s %s --max-age 0", genesisPath, f.getPath("home/archive"))
 	f.runSettlementSteps(configPath)

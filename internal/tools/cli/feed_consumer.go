@@ -33,36 +33,56 @@ func (f *feedReader) runConsumer(command *cobra.Command, entries []client.FeedEn
 	if _, seekErr := input.Seek(0, io.SeekStart); err != nil || seekErr != nil {
 		return fmt.Errorf("write the input file of --exec: %w", errors.Join(err, seekErr))
 	}
-	consumer := exec.CommandContext(command.Context(), "/bin/sh", "-c", f.consumerCommand)
+	consumer := exec.CommandContext(command.Context(), "/bin/sh", "-c", consumerScript, f.consumerCommand)
 	consumer.Stdin, consumer.Stdout, consumer.Stderr = input, unwrapOutput(command.OutOrStdout()), command.ErrOrStderr()
 	consumer.Env = append(os.Environ(), "ZUVARO_NEXT_CURSOR="+f.cursor.formatCursor(next))
-	if err := runInProcessGroup(consumer); err != nil {
+	if err := runInSession(consumer); err != nil {
 		return fmt.Errorf("--exec did not acknowledge a page of %d entries, so the cursor stays before it: %w", len(entries), err)
 	}
 	return nil
 }
 
-// runInProcessGroup runs consumer so that none of its processes outlives a failure, an interruption or a crash of this process.
+// consumerScript tells the watchdog its session, and then runs the command in $0.
+const consumerScript = `echo $$ >&3 && exec /bin/sh -c "$0" 3>&-`
+
+// watchdogScript reads lines with a session, TERM or "release". At the end of its input it kills the session. A program such as
+// timeout starts another process group, and only /proc shows those of a session.
+const watchdogScript = `trap '' TERM
+signal_session() {
+	[ -n "$session" ] || return
+	signal=$1
+	kill -s $signal -- -$session
+	for path in /proc/[0-9]*/stat; do
+		read -r stat <$path && set -- ${stat##*) } && [ "$4" = $session ] && [ "$3" != $session ] && kill -s $signal -- -$3
+	done
+}
+session=
+while read -r line; do
+	case $line in release) exit ;; TERM) signal_session TERM ;; *) session=$line ;; esac
+done
+signal_session KILL`
+
+// runInSession runs consumer so that none of its processes outlives a failure, an interruption or a crash of this process.
 // They could otherwise book a page that the next run delivers too.
-func runInProcessGroup(consumer *exec.Cmd) error {
-	// The group's leader kills the group at the end of its input, which only this process holds open. It reports when it ignores SIGTERM.
-	leader := exec.Command("/bin/sh", "-c", "trap '' TERM; echo; read -r line || kill -KILL 0") //nolint:noctx // It must outlive an interruption.
-	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	input, inputErr := leader.StdinPipe()
-	output, outputErr := leader.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr, leader.Start()); err != nil {
+func runInSession(consumer *exec.Cmd) error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
 		return err
 	}
-	defer leader.Wait() //nolint:errcheck // It fails if it has killed the group.
-	defer input.Close()
-	if _, err := output.Read(make([]byte, 1)); err != nil {
-		return fmt.Errorf("start the consumer's process group: %w", err)
+	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
+	watchdog.Stdin, watchdog.SysProcAttr = reader, &syscall.SysProcAttr{Setpgid: true}
+	if err := errors.Join(watchdog.Start(), reader.Close()); err != nil {
+		return errors.Join(err, writer.Close())
 	}
-	consumer.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: leader.Process.Pid}
-	consumer.Cancel, consumer.WaitDelay = func() error { return syscall.Kill(-leader.Process.Pid, syscall.SIGTERM) }, consumerStopTimeout
-	err := consumer.Run()
-	if err == nil {
-		_, _ = input.Write([]byte("\n")) // The leader exits without killing, unless the consumer has killed it.
+	defer watchdog.Wait() //nolint:errcheck // Its status is that of its last kill.
+	defer writer.Close()
+	consumer.ExtraFiles, consumer.SysProcAttr, consumer.WaitDelay = []*os.File{writer}, &syscall.SysProcAttr{Setsid: true}, consumerStopTimeout
+	consumer.Cancel = func() error {
+		_, err := fmt.Fprintf(writer, "%d\nTERM\n", consumer.Process.Pid)
+		return err
+	}
+	if err = consumer.Run(); err == nil {
+		_, _ = fmt.Fprintln(writer, "release") // The page is acknowledged, even if the watchdog is gone.
 	}
 	return err
 }

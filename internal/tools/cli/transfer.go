@@ -237,7 +237,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	resultsFile, err := s.createResultsFile(file.Path)
+	resultsFile, err := s.createResultsFile(file)
 	if err != nil {
 		return newUsageError(err)
 	}
@@ -274,18 +274,18 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 }
 
 // createResultsFile runs before anything is sent, so that a wrong path costs nothing. It returns nil without --out.
-func (s *transferSubmission) createResultsFile(inputPath string) (*os.File, error) {
+func (s *transferSubmission) createResultsFile(file *payment.File) (*os.File, error) {
 	if s.resultsPath == "" {
 		return nil, nil
 	}
-	inputInfo, inputErr := os.Stat(inputPath)
+	inputInfo, inputErr := os.Stat(file.Path)
 	if outputInfo, err := os.Stat(s.resultsPath); err == nil && inputErr == nil && os.SameFile(inputInfo, outputInfo) {
 		return nil, fmt.Errorf("--out %s is the payment file itself; choose another name", s.resultsPath)
 	}
 	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
 		return nil, err
 	}
-	return outputfile.Open(s.resultsPath, 0o600, payment.IsResultsFile)
+	return outputfile.Open(s.resultsPath, 0o600, file.IsResultsFile)
 }
 
 // openReceiptSet refuses a path that cannot be written, or whose replacement would destroy another kind of file.

@@ -47,10 +47,16 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 	}
 	ctx, answer := request.Context(), response{contentType: xmlType}
 	switch message.Purpose {
-	case iso20022.StatusPurpose:
-		answer.body = message.EncodeStatusReport(g.findRequestedPayments(ctx, message), time.Now())
-	case iso20022.CancellationPurpose:
-		answer.body = message.EncodeResolution(g.cancelPayments(ctx, g.findRequestedPayments(ctx, message)), time.Now())
+	case iso20022.StatusPurpose, iso20022.CancellationPurpose:
+		payments, err := g.findRequestedPayments(ctx, message)
+		if err != nil {
+			return response{}, err
+		}
+		if message.Purpose == iso20022.StatusPurpose {
+			answer.body = message.EncodeStatusReport(payments, time.Now())
+		} else {
+			answer.body = message.EncodeResolution(g.cancelPayments(ctx, payments), time.Now())
+		}
 	case iso20022.PaymentPurpose:
 		results, err := g.settleMessage(ctx, message)
 		if err != nil {
@@ -65,12 +71,16 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 }
 
 // findRequestedPayments returns the result of the payment that each transaction of a request describes.
-func (g *gateway) findRequestedPayments(ctx context.Context, message *iso20022.Message) []client.Result {
+func (g *gateway) findRequestedPayments(ctx context.Context, message *iso20022.Message) ([]client.Result, error) {
+	directory, err := g.getDirectory(ctx, time.Time{})
+	if err != nil {
+		return nil, err
+	}
 	references := make([]string, len(message.Transactions))
 	for index := range references {
 		references[index] = message.Transactions[index].Reference
 	}
 	payments := g.Client.GetTransfers(ctx, g.Firm, references)
-	message.CompareRequests(payments)
-	return payments
+	message.CompareRequests(payments, directory.Firms)
+	return payments, nil
 }

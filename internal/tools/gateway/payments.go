@@ -174,7 +174,7 @@ func (g *gateway) handlePayment(request *exchange) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	result := g.settleTransfers(request.Context(), transfers)[0]
+	result := g.settleTransfers(request.Context(), transfers, false)[0]
 	g.metrics.recordResult(&result)
 	return newPaymentResponse(fields["reference"], result), nil
 }

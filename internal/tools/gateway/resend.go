@@ -26,7 +26,7 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	if err != nil {
 		return nil, err
 	}
-	results := g.settleTransfers(ctx, transfers)
+	results := g.settleTransfers(ctx, transfers, true)
 	g.resolveConflicts(ctx, transfers, results)
 	for index := range results {
 		results[index] = iso20022.CheckReturnIdentity(&transfers[index], results[index])
@@ -83,7 +83,7 @@ func (g *gateway) resolveConflicts(ctx context.Context, transfers []types.Transf
 		}
 	}
 	if len(repeats) > 0 {
-		for offset, result := range g.settleTransfers(ctx, repeats) {
+		for offset, result := range g.settleTransfers(ctx, repeats, true) {
 			results[repeatIndexes[offset]] = result
 		}
 	}

@@ -44,7 +44,8 @@ func (g *gateway) checkOwnership(ctx context.Context, id types.AccountID) error 
 }
 
 // settleTransfers settles each transfer by itself. One that has no result when ctx ends is unknown.
-func (g *gateway) settleTransfers(ctx context.Context, transfers []types.Transfer) []client.Result {
+// The reference of a message has its UETR, which no spreadsheet changes.
+func (g *gateway) settleTransfers(ctx context.Context, transfers []types.Transfer, isMessage bool) []client.Result {
 	var mutex sync.Mutex
 	results, pendingCount := make([]client.Result, len(transfers)), len(transfers)
 	t := turn{g.requestCount.Add(1), make(chan struct{})}
@@ -59,7 +60,7 @@ func (g *gateway) settleTransfers(ctx context.Context, transfers []types.Transfe
 	}
 	for index := range transfers {
 		results[index] = client.Result{Status: client.StatusUnknown, Err: client.ErrTimeout}
-		rows := []client.Transfer{{Firm: g.Firm, Transfer: transfers[index]}}
+		rows := []client.Transfer{{Firm: g.Firm, Transfer: transfers[index], IsReferenceOriginal: isMessage}}
 		if err := g.Client.Submit(ctx, rows, func(rowResults []client.Result) { recordResult(index, rowResults[0]) }); err != nil {
 			recordResult(index, client.Result{Status: client.StatusUnknown, Err: err})
 		}

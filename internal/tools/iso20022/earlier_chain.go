@@ -32,3 +32,9 @@ func (t *Transaction) convertEarlierStatus(status types.Status, purpose Purpose)
 	}
 	return "ACCC", "", ""
 }
+
+// mayHaveSettledEarlier reports whether the UETR has settled on a predecessor with other terms. A message names no accounts, so it can be that payment.
+func mayHaveSettledEarlier(result *client.Result) bool {
+	use, isFound := errors.AsType[*referencefile.TermsError](result.Err)
+	return isFound && use.Status == types.StatusSettled
+}

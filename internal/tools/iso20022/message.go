@@ -62,7 +62,7 @@ type Message struct {
 
 	// hash is the SHA-256 of the bytes that were read.
 	hash types.Hash
-	// assigner and assignee are the parties of a cancellation request.
+	// assigner and assignee are the parties of a request.
 	assigner, assignee party
 }
 
@@ -83,6 +83,8 @@ type Transaction struct {
 	// date is IntrBkSttlmDt, and deadline the earliest of the expiry and the times of SttlmTmReq. Either may be zero.
 	date     string
 	deadline time.Time
+	// namedAgents are the BICs of a request that can be that of the payee.
+	namedAgents []string
 	// investigation is the case of a cancellation request, or zero.
 	investigation investigation
 }
@@ -193,6 +195,7 @@ func (r *messageReader) readTransactions(message *Message) {
 	var defaults Transaction
 	if r.purpose == StatusPurpose {
 		r.readOriginalMessage(r.findElement(r.root, "OrgnlGrpInf"), &defaults)
+		message.assignee.bic = normalizeAgent(r.readText(r.header, "InstdAgt/FinInstnId/BICFI", maxIDLength))
 	} else {
 		defaults.originalID, defaults.originalDefinition = message.ID, message.Definition
 		r.checkSettlementMethod()
@@ -258,6 +261,11 @@ func (r *messageReader) readRequest(e *element, transaction *Transaction) {
 	r.readInvestigation(e, transaction)
 	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
 		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
+	}
+	for _, path := range []string{"InstdAgt", "Assgne/Agt", "OrgnlTxRef/CdtrAgt", "OrgnlTxRef/Cdtr/Agt"} {
+		if bic := r.readText(e, path+"/FinInstnId/BICFI", maxIDLength); bic != "" {
+			transaction.namedAgents = append(transaction.namedAgents, normalizeAgent(bic))
+		}
 	}
 	for _, path := range []string{"OrgnlTxRef/IntrBkSttlmAmt", "OrgnlIntrBkSttlmAmt"} {
 		if r.findElement(e, path) != nil {

@@ -35,6 +35,8 @@ var reasonCodes = map[types.Status]string{
 // pending, because an earlier submission of the same payment may have settled.
 func convertResult(result *client.Result) (status, reason, detail string) {
 	switch outcome := result.GetOutcome(); {
+	case mayHaveSettledEarlier(result):
+		return "PDNG", "", "the UETR has settled on an earlier chain with other accounts or another amount, which cannot be compared with this message here; ask that chain"
 	case errors.Is(result.Err, client.ErrReferenceUsed) && result.Status == client.StatusRefused:
 		return "RJCT", "AM05", result.Err.Error()
 	case errors.Is(result.Err, errUncertainIdentity):

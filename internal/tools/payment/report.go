@@ -23,8 +23,13 @@ const maxListedRows = 20
 // ResultsHeader is the first line that WriteResults writes.
 const ResultsHeader = "row,status,height,index,latency_ms,line,reference,repeat,receipt,detail"
 
-// IsResultsFile reports whether content is what WriteResults writes, without a cell that a user has added. Its last row may be incomplete.
-func IsResultsFile(content []byte) bool {
+// IsResultsFile reports whether content is what WriteResults writes, without a cell that a user has added, for a version of f:
+// one that has a reference in common with it. The last row may be incomplete.
+func (f *File) IsResultsFile(content []byte) bool {
+	const referenceColumn = 6
+	earlierReferences := map[string]bool{}
+	// The writer and a desk both mark a reference with apostrophes.
+	isEarlierRow := func(row tablefile.TransferRow) bool { return earlierReferences[strings.Trim(row.Reference, "'")] }
 	reader := csv.NewReader(bytes.NewReader(content))
 	reader.ReuseRecord = true
 	if header, _ := reader.Read(); strings.Join(header, ",") != ResultsHeader {
@@ -36,8 +41,10 @@ func IsResultsFile(content []byte) bool {
 			return false
 		}
 		if err != nil {
-			return len(cells) <= reader.FieldsPerRecord && reader.InputOffset() == int64(len(content))
+			return len(cells) <= reader.FieldsPerRecord && reader.InputOffset() == int64(len(content)) &&
+				(len(earlierReferences) == 0 || slices.ContainsFunc(f.Rows, isEarlierRow))
 		}
+		earlierReferences[strings.Trim(cells[referenceColumn], "'")] = true
 	}
 }
 
