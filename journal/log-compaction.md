@@ -23,7 +23,7 @@ The copies are synced after each MiB, so that a vote's sync waits for little. A 
 
 ## Measured
 
-Four validators with 300 retained heights, one of them wiped, under load: its log reached 1.09 times the largest of the others' in one run, against 1.56 to 1.70 in three before. It was not measured at full size.
+Four validators with 300 retained heights, one of them wiped, under load: its log reached 1.09 and 1.13 times the largest of the others' in two runs, against 1.56 to 1.70 in three before. It was not measured at full size.
 
 ## Limits
 

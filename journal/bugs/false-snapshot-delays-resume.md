@@ -12,4 +12,4 @@
 
 **Cost.** An honest snapshot that takes over 2 s shares the link and the cores with catch-up for the rest. That was not measured.
 
-**Test.** `TestSnapshotThatNeverArrivesLeavesTimeToResumeCommits`. With real nodes, commits resumed after 4.1 s.
+**Test.** `TestSnapshotThatNeverArrivesLeavesTimeToResumeCommits`. With real nodes, commits resumed after 4.1 and 1.9 s in two runs.

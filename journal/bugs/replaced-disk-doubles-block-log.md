@@ -6,7 +6,7 @@
 
 **Cause.** Pruning removed only the files below the lowest needed one. After a state sync that is the first file, and backfill appends older heights to later ones.
 
-**Fix.** Pruning removes every file that no height, candidate or slice refers to, and [compacts](../log-compaction.md) the files in which new heights lie between pruned ones. The same run reached 1.09 times.
+**Fix.** Pruning removes every file that no height, candidate or slice refers to, and [compacts](../log-compaction.md) the files in which new heights lie between pruned ones. Two runs reached 1.09 and 1.13 times.
 
 **Cost.** The heights that were committed during a backfill are written once more.
 
