@@ -74,7 +74,7 @@ Release 0.5.0 trusted any mark, and a record without one. With the default path,
 
 - A slot ends in the birth time of its file, or the inode number where there is none. A rename keeps that, and no copy does. The inode number alone
   is weak, because ext4 gives a new file the number of the one just deleted. The bytes were padding, so 0.5.0 reads the new file, and the mark stays where it is.
-- A file of 0.5.0 has no identity. It is a copy if it was modified before its birth (`cp -a`, `tar`, `rsync -a`), or holds two heights that were written within 20 ms (`cp`).
+- A file of 0.5.0 has no identity. It is a copy if it was modified before its birth (`cp -a`, `tar`, `rsync -a`), or holds two heights that were written within 20 ms (`cp`), or [was born after its marked height](bugs/slowly-copied-old-mark-passes.md).
 - `cp` over an existing file keeps the identity. So an empty **witness** file carries the height in its name. It is renamed after the mark's sync and never synced, so a power loss can only lower it.
   If the mark is inside the home, another witness lies beside the home where that is writable. That one also exposes a backup from before the first start, one of 0.4.0, and a snapshot of the home's volume.
 - A record of protocol 4 above height 1 without any mark is treated alike. A validator therefore writes its mark with its first record, also if it signs nothing.
@@ -87,5 +87,5 @@ Two witnesses cost 30, 31 and 37 µs a height, beside 740 to 870 µs for the mar
 
 **What remains.** These have the bytes and the metadata of a machine that was switched off, so only the fence guards them:
 
-- an image of every volume that holds the mark and its witnesses;
+- an image of every volume that holds the mark and its witnesses, or [a restore into the same files](bugs/in-place-restore-passes-as-original.md) of a backup from the last 10 s before a crash;
 - on a new machine, or where nothing beside the home is writable, a home from before its first start or before the stop for protocol 4.

@@ -15,7 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// signHeights marks the heights from first to last as one process does.
+// signHeights marks the heights from first to last as one process does that is then killed.
 func signHeights(directory string, first, last types.Height) {
 	file, _, err := Open(vfs.OS{}, filepath.Join(directory, "signer.mark"), chainID)
 	chaintest.Must(0, err)
@@ -26,7 +26,7 @@ func signHeights(directory string, first, last types.Height) {
 		chaintest.Must(0, file.Write(record))
 		witnesses.Advance(height)
 	}
-	chaintest.Must(0, file.Close())
+	chaintest.Must(0, errors.Join(file.releaseHandle(), file.Close()))
 }
 
 func checkRecordAt(directory string, height types.Height) error {
@@ -60,10 +60,32 @@ func TestWitnessExposesABackupThatIsWrittenIntoTheOriginalFile(t *testing.T) {
 	file, _, err := Open(vfs.OS{}, path, chainID)
 	chaintest.Must(0, errors.Join(err, file.Write(newRecord(5))))
 	backup, witnesses := chaintest.Must(os.ReadFile(path)), OpenWitnesses(vfs.OS{}, []string{directory}, chainID, crypto.Ed25519PublicKey{})
-	chaintest.Must(0, errors.Join(file.Write(newRecord(6)), file.Close()))
+	chaintest.Must(0, errors.Join(file.Write(newRecord(6)), file.releaseHandle(), file.Close()))
 	witnesses.Advance(6)
 	if chaintest.Must(0, os.WriteFile(path, backup, 0o600)); checkRecordAt(directory, 5) == nil || checkRecordAt(directory, 6) != nil {
 		t.Errorf("CheckRecord returns %v at height 5 and %v at height 6, expected an error only at 5", checkRecordAt(directory, 5), checkRecordAt(directory, 6))
+	}
+}
+
+func TestBackupThatIsWrittenIntoTheFileIsACopyAfterItsReplacement(t *testing.T) {
+	for name, replaceFile := range map[string]func(*File) error{
+		"stop": func(file *File) error { return file.Close() },
+		"age": func(file *File) error {
+			file.creationTime = file.creationTime.Add(-2 * maxFileAge)
+			return errors.Join(file.Write(newRecord(7)), file.releaseHandle(), file.Close())
+		},
+	} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "signer.mark")
+		file, _, err := Open(vfs.OS{}, path, chainID)
+		chaintest.Must(0, errors.Join(err, file.Write(newRecord(5))))
+		backup := chaintest.Must(os.ReadFile(path))
+		waitForNextTimestamp()
+		chaintest.Must(0, errors.Join(file.Write(newRecord(6)), replaceFile(file)))
+		originalErr := checkRecordAt(directory, 6)
+		if chaintest.Must(0, os.WriteFile(path, backup, 0o600)); originalErr != nil || checkRecordAt(directory, 5) == nil {
+			t.Errorf("%s: the original gives %v and the backup %v, expected an error only for the backup", name, originalErr, checkRecordAt(directory, 5))
+		}
 	}
 }
 

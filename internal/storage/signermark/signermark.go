@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -31,6 +32,9 @@ const (
 	fileIDOffset  = slotBytes - 8
 )
 
+// maxFileAge is how long a file keeps its identity. A backup that is written into the same file is known as a copy only after that.
+const maxFileAge = 10 * time.Second
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // File is an open mark file. It is not thread-safe.
@@ -44,7 +48,10 @@ type File struct {
 	nextSlot int64
 	// fileID is the Origin id of handle.
 	fileID uint64
-	isCopy bool
+	// creationTime is when the file of handle was created, and lastSlot what was last written to it.
+	creationTime time.Time
+	lastSlot     []byte
+	isCopy       bool
 }
 
 // Open locks the mark file at path and returns its mark of chainID. The mark is nil if the file is missing, has no
@@ -118,12 +125,25 @@ func (f *File) sealSlot(slot []byte) []byte {
 	return slot
 }
 
+// releaseHandle makes the next write replace the file.
+func (f *File) releaseHandle() (err error) {
+	if f.handle != nil {
+		err, f.handle = f.handle.Close(), nil
+	}
+	return err
+}
+
 func (f *File) writeSlot(slot []byte) (err error) {
+	if f.lastSlot = slot; f.fileID != 0 && time.Since(f.creationTime) > maxFileAge {
+		if err := f.releaseHandle(); err != nil {
+			return err
+		}
+	}
 	// A killed process may have left either slot unsynced, so the first write replaces the file.
 	if f.handle == nil {
 		if err := vfs.WriteAtomically(f.fileSystem, f.path, func(writer io.Writer) error {
 			origin, originErr := ReadOrigin(f.fileSystem, f.path+vfs.TemporarySuffix)
-			f.fileID = origin.getID()
+			f.fileID, f.creationTime = origin.getID(), time.Now()
 			_, err := writer.Write(slices.Repeat(f.sealSlot(slot), 2))
 			return errors.Join(originErr, err)
 		}); err != nil {
@@ -139,13 +159,13 @@ func (f *File) writeSlot(slot []byte) (err error) {
 	return f.handle.Sync()
 }
 
-// Close releases the file. It does nothing if f is nil.
+// Close gives the file a new identity, so that any earlier backup is a copy, and releases it. It does nothing if f is nil.
 func (f *File) Close() (err error) {
 	if f == nil {
 		return nil
 	}
-	if f.handle != nil {
-		err = f.handle.Close()
+	if f.handle != nil && f.fileID != 0 {
+		err = errors.Join(f.releaseHandle(), f.writeSlot(f.lastSlot))
 	}
-	return errors.Join(err, f.lock.Close())
+	return errors.Join(err, f.releaseHandle(), f.lock.Close())
 }

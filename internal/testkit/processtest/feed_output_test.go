@@ -124,6 +124,7 @@ func TestFeedRestartsBookEveryEntryOnce(t *testing.T) {
 	storedCursor := findText(t, `next (\S+)`, expectEntries(1, 2, "--exec", `cat; echo "next $ZUVARO_NEXT_CURSOR"; exit 1`))
 	expectEntries(0, 0, "--exec", "cat", "--cursor", storedCursor)
 	expectEntries(0, 0, "--exec", "cat")
+	expectEntries(2, 0, "--exec", "cat", "--cursor", "99999999:0")
 	settleRow("FEED-2")
 	expectEntries(0, 2, "--exec", "cat", "--cursor", storedCursor)
 	expectEntries(2, 0, "--exec", "cat", "--cursor", storedCursor)

@@ -108,6 +108,9 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	if err := f.cursor.loadCursor(clientConfig.Genesis, f.firm); err != nil {
 		return newUsageError(err)
 	}
+	if err := f.cursor.checkHeight(command.Context(), c); err != nil {
+		return err
+	}
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(feedGCPercent))
 	}

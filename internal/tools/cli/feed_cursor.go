@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -70,6 +71,18 @@ func (c *feedCursor) readFile() error {
 	err = saved.Set(position)
 	if c.savedPosition = saved.Position; c.flagText == "" {
 		c.Position = saved.Position
+	}
+	return err
+}
+
+// checkHeight refuses a --cursor that would move an existing file beyond the chain, after which every run would skip entries.
+func (c *feedCursor) checkHeight(ctx context.Context, reader *client.Client) error {
+	if c.path == "" || c.Height <= c.savedPosition.Height {
+		return nil
+	}
+	latest, err := reader.GetCommitProof(ctx, 0)
+	if err == nil && c.Height > latest.GetHeight()+1 {
+		err = newUsageError(fmt.Errorf("--cursor %s is above the chain's height %d, so --cursor-file is unchanged", c.flagText, latest.GetHeight()))
 	}
 	return err
 }

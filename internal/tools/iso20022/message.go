@@ -262,7 +262,12 @@ func (r *messageReader) readRequest(e *element, transaction *Transaction) {
 	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
 		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
 	}
-	for _, path := range []string{"InstdAgt", "Assgne/Agt", "OrgnlTxRef/CdtrAgt", "OrgnlTxRef/Cdtr/Agt"} {
+	paths := []string{"InstdAgt", "Assgne/Agt"}
+	// The creditor can be behind the payee. That may leave a status uncertain, but must not prevent a cancellation.
+	if r.purpose == StatusPurpose {
+		paths = append(paths, "OrgnlTxRef/CdtrAgt", "OrgnlTxRef/Cdtr/Agt")
+	}
+	for _, path := range paths {
 		if bic := r.readText(e, path+"/FinInstnId/BICFI", maxIDLength); bic != "" {
 			transaction.namedAgents = append(transaction.namedAgents, normalizeAgent(bic))
 		}
