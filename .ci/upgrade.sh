@@ -139,7 +139,6 @@ start_supervised v005
 
 echo "== 6. Nothing is lost, and nothing is paid twice"
 expect_repeats() {
-  rm -f second.csv
   run_online "$new" transfer submit "$1" --out second.csv --receipts new-receipts >/dev/null
   [[ $(get_positions second.csv) == "$(get_positions "$2")" ]] || fail_check "the repeat of $1 has other outcomes"
 }

@@ -117,7 +117,14 @@ func TestEndedWaitLeavesTheResultOpen(t *testing.T) {
 	results := f.settleEach(c, newWaitingRows(2))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancelled, closed := startWaitForEnds(ctx, c, results[:1]), startWaitForEnds(t.Context(), c, results[1:])
-	f.waitUntil(func() bool { return f.nodes[0].endReferenceCount.Load() >= 2 })
+	f.waitUntil(func() bool {
+		// On a slow machine, a hedged lookup ends at another node.
+		referenceCount := 0
+		for _, node := range f.nodes {
+			referenceCount += int(node.endReferenceCount.Load())
+		}
+		return referenceCount >= 2
+	})
 	if cancel(); !errors.Is(<-cancelled, context.Canceled) {
 		t.Error("the wait has not returned the cause of its context")
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Only the start of the header was compared.
 
-**Fix.** A results file is replaced only if it has the exact header, and no added cell or row. It must also have a reference in common with the payment file, so a corrected file still replaces its results. The first fix left that out, for a daily job that reuses one name, and so kept replacing the results of other files against the promise.
+**Fix.** A results file is replaced only if it has the exact header, and no added cell or row. Unedited results without a reference in common with the payment file are renamed, with the time as a suffix. The first fix still replaced those. The second refused them, as the manual said, and at once stopped a tester's script and two tests that reuse one name, as a daily job would.
 
 **Cost.** One more read of the old results.
 

@@ -127,6 +127,8 @@ func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure .
 	})
 	node.bundles, node.bundlerConfig = map[*types.Batch]*types.Bundle{}, bundler.Config{
 		NodeKey: chaintest.GetNodeKey(0), FetchAttestations: node.attestAsOwnFirm, SubmitBundle: node.admitBundle, GetQuorumDelay: func() time.Duration { return 0 },
+		// The tests commit by hand, so a slow machine must not look like a stall of the chain.
+		GetElapsedTime: func(startTime time.Time) time.Duration { return time.Since(startTime) / 100 },
 	}
 	for _, change := range configure {
 		change(node, &node.dependencies)

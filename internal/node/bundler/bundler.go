@@ -29,6 +29,8 @@ type Config struct {
 	SubmitBundle func(*types.Bundle) error
 	// GetQuorumDelay returns the time within which a quorum answers this node.
 	GetQuorumDelay func() time.Duration
+	// GetElapsedTime returns the time since its argument. It defaults to time.Since.
+	GetElapsedTime func(time.Time) time.Duration
 }
 
 // Bundler is safe for concurrent use.
@@ -55,6 +57,9 @@ type Bundler struct {
 
 // New starts a Bundler, which the caller must close.
 func New(config Config) *Bundler {
+	if config.GetElapsedTime == nil {
+		config.GetElapsedTime = time.Since
+	}
 	b := &Bundler{
 		config: config, startTime: time.Now(), gate: admission.NewGate(0, config.NodeKey.GetPublicKey(), &config.State.GetView().Parameters),
 		tickets: map[types.Hash]*Ticket{}, firms: map[types.FirmID]*firmState{}, pooled: map[*types.Bundle][]*Ticket{},
@@ -73,7 +78,7 @@ func (b *Bundler) Close() {
 	b.workers.Wait()
 }
 
-func (b *Bundler) getNow() time.Duration { return time.Since(b.startTime) }
+func (b *Bundler) getNow() time.Duration { return b.config.GetElapsedTime(b.startTime) }
 
 // GetUsages returns the window of each of firms, and the gate's target delay.
 func (b *Bundler) GetUsages(firms []types.FirmID) (usages []admission.Usage, targetDelay time.Duration) {

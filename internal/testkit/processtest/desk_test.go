@@ -1,7 +1,6 @@
 package processtest
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -69,9 +68,11 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 		expectText(t, c.runOnline(0, "trade affirm %s --counterparty firm02 --firm firm03 --follow", tradeID), `Trade "T-1": settled`)
 	}
 	c.runOnline(0, "instruction cancel T-2 --counterparty firm03 --firm firm02")
-	requireNoError(t, os.Remove(resultsPath))
 	c.runOnline(1, "trade post %s --deadline 1h --firm firm02 --out %s --receipts %s", trades, resultsPath, directory)
 	expectResults("settled", "settled", "withdrawn", "withdrawn")
+	if keptPaths, _ := filepath.Glob(resultsPath + ".2*Z"); len(keptPaths) != 1 || len(readRows(t, keptPaths[0])) != 3 {
+		t.Errorf("the kept results are %q, expected those of the payment file", keptPaths)
+	}
 	expectBalance(t, c.Directory, "403", "1000001.00")
 
 	// A cancelled cycle is a failure in every rerun.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -237,7 +238,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	resultsFile, err := s.createResultsFile(file)
+	resultsFile, err := s.createResultsFile(file, s.command.ErrOrStderr())
 	if err != nil {
 		return newUsageError(err)
 	}
@@ -274,7 +275,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 }
 
 // createResultsFile runs before anything is sent, so that a wrong path costs nothing. It returns nil without --out.
-func (s *transferSubmission) createResultsFile(file *payment.File) (*os.File, error) {
+func (s *transferSubmission) createResultsFile(file *payment.File, notices io.Writer) (*os.File, error) {
 	if s.resultsPath == "" {
 		return nil, nil
 	}
@@ -285,7 +286,22 @@ func (s *transferSubmission) createResultsFile(file *payment.File) (*os.File, er
 	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
 		return nil, err
 	}
-	return outputfile.Open(s.resultsPath, 0o600, file.IsResultsFile)
+	isOfOtherFile := false
+	isReplaceable := func(content []byte) bool {
+		isResults, isOwn := file.MatchResults(content)
+		isOfOtherFile = isResults && !isOwn
+		return isOwn
+	}
+	// A daily job reuses one name, and must neither stop nor lose the results of the day before.
+	if outputfile.Check(s.resultsPath, isReplaceable) != nil && isOfOtherFile {
+		path := outputfile.ResolveLinks(s.resultsPath)
+		keptPath := path + time.Now().UTC().Format(".20060102T150405.000000Z")
+		if err := os.Rename(path, keptPath); err != nil {
+			return nil, fmt.Errorf("keep the results of another payment file: %w", err)
+		}
+		fmt.Fprintf(notices, "The results of another payment file are now in %s\n", keptPath)
+	}
+	return outputfile.Open(s.resultsPath, 0o600, isReplaceable)
 }
 
 // openReceiptSet refuses a path that cannot be written, or whose replacement would destroy another kind of file.

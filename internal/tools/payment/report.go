@@ -23,9 +23,9 @@ const maxListedRows = 20
 // ResultsHeader is the first line that WriteResults writes.
 const ResultsHeader = "row,status,height,index,latency_ms,line,reference,repeat,receipt,detail"
 
-// IsResultsFile reports whether content is what WriteResults writes, without a cell that a user has added, for a version of f:
-// one that has a reference in common with it. The last row may be incomplete.
-func (f *File) IsResultsFile(content []byte) bool {
+// MatchResults reports whether content is what WriteResults writes, without a cell that a user has added, and whether it is that for a
+// version of f: one that has a reference in common with it. The last row may be incomplete.
+func (f *File) MatchResults(content []byte) (isResults, isOwn bool) {
 	const referenceColumn = 6
 	earlierReferences := map[string]bool{}
 	// The writer and a desk both mark a reference with apostrophes.
@@ -33,16 +33,16 @@ func (f *File) IsResultsFile(content []byte) bool {
 	reader := csv.NewReader(bytes.NewReader(content))
 	reader.ReuseRecord = true
 	if header, _ := reader.Read(); strings.Join(header, ",") != ResultsHeader {
-		return false
+		return false, false
 	}
 	for {
 		cells, err := reader.Read()
 		if len(cells) > 0 && !isDigits(cells[0]) {
-			return false
+			return false, false
 		}
 		if err != nil {
-			return len(cells) <= reader.FieldsPerRecord && reader.InputOffset() == int64(len(content)) &&
-				(len(earlierReferences) == 0 || slices.ContainsFunc(f.Rows, isEarlierRow))
+			isResults = len(cells) <= reader.FieldsPerRecord && reader.InputOffset() == int64(len(content))
+			return isResults, isResults && (len(earlierReferences) == 0 || slices.ContainsFunc(f.Rows, isEarlierRow))
 		}
 		earlierReferences[strings.Trim(cells[referenceColumn], "'")] = true
 	}

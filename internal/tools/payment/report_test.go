@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -11,7 +12,8 @@ func TestOnlyUneditedResultsAreReplaceable(t *testing.T) {
 	file := &File{Rows: make([]tablefile.TransferRow, 2)}
 	file.Rows[0].Reference, file.Rows[1].Reference = "INV-0", "'INV-1"
 	for size := range len(rows) + 1 {
-		if content := ResultsHeader + "\n" + rows[:size]; !file.IsResultsFile([]byte(content)) {
+		content := ResultsHeader + "\n" + rows[:size]
+		if _, isOwn := file.MatchResults([]byte(content)); !isOwn {
 			t.Errorf("%q, which a crash can leave, is not replaceable", content)
 		}
 	}
@@ -19,7 +21,7 @@ func TestOnlyUneditedResultsAreReplaceable(t *testing.T) {
 		ResultsHeader + ",note\n", ResultsHeader + "\n1,settled,3,0,68,2,INV-1,false,,,confirmed\n", ResultsHeader + "\n" + rows + "confirmed by telephone\n",
 		ResultsHeader + "\nconfirmed,,,,,,,,,\n" + rows, ResultsHeader + "\n1,settled,3,0,68,2,MONDAY-1,false,,\n",
 	} {
-		if file.IsResultsFile([]byte(content)) {
+		if isResults, isOwn := file.MatchResults([]byte(content)); isOwn || isResults != strings.Contains(content, "MONDAY") {
 			t.Errorf("%q, which has a note or is of another file, is replaceable", content)
 		}
 	}
