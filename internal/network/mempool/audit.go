@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -37,9 +36,9 @@ type position struct {
 
 // audit is a validator's record of what the proposers owe.
 type audit struct {
-	// streamedKeys holds the round whose slices last named each key, and sliceHashes the slices of each round.
+	// streamedKeys holds the round whose slices last named each key, and slices the slices of each round.
 	streamedKeys map[broadcast.Key]position
-	sliceHashes  map[position][]types.Hash
+	slices       map[position][]streamedSlice
 	// cutTimes holds, for each filtered round that this node entered, the earliest time at which an honest proposer ended its block.
 	cutTimes map[position]time.Duration
 	// proposalTimes holds when the first block of each validator index arrived at this height.
@@ -51,9 +50,21 @@ type audit struct {
 	suspicionEndHeights map[string]types.Height
 }
 
+// streamedSlice is a proposer's signed claim that the slice with hash consists of the bundles of keys. Only the commit verifies it.
+type streamedSlice struct {
+	hash types.Hash
+	keys []broadcast.Key
+}
+
+// offeredBundle passes Ledger.CheckBundle in the state before the block of the current height, in which deadline is its open deadline or 0.
+type offeredBundle struct {
+	*types.Bundle
+	deadline types.Time
+}
+
 type offer struct {
 	proposer transport.PeerID
-	bundles  []*types.Bundle
+	bundles  []offeredBundle
 	height   types.Height
 	// dueTime is when an honest proposer has verified the bundles.
 	dueTime time.Duration
@@ -62,7 +73,7 @@ type offer struct {
 
 func newAudit() audit {
 	return audit{
-		streamedKeys: map[broadcast.Key]position{}, sliceHashes: map[position][]types.Hash{},
+		streamedKeys: map[broadcast.Key]position{}, slices: map[position][]streamedSlice{},
 		cutTimes: map[position]time.Duration{}, proposalTimes: map[uint16]time.Duration{}, suspicionEndHeights: map[string]types.Height{},
 	}
 }
@@ -78,10 +89,10 @@ func (m *Mempool) HandleStreamedSlice(height types.Height, round types.Round, ha
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	streamed := position{height, round}
-	if len(m.audit.sliceHashes[streamed]) == 0 {
+	if len(m.audit.slices[streamed]) == 0 {
 		m.audit.latestStream = streamStart{streamed, m.getNow()}
 	}
-	m.audit.sliceHashes[streamed] = append(m.audit.sliceHashes[streamed], hash)
+	m.audit.slices[streamed] = append(m.audit.slices[streamed], streamedSlice{hash, keys})
 	for _, key := range keys {
 		if last := m.audit.streamedKeys[key]; last.height < height || last.round < round {
 			m.audit.streamedKeys[key] = streamed
@@ -103,11 +114,12 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 	state, current, now := &m.audit, m.getPosition(), m.getNow()
 	if current.round == 0 {
 		maps.DeleteFunc(state.streamedKeys, func(_ broadcast.Key, streamed position) bool { return streamed.height < current.height })
-		maps.DeleteFunc(state.sliceHashes, func(streamed position, _ []types.Hash) bool { return streamed.height < current.height })
+		maps.DeleteFunc(state.slices, func(streamed position, _ []streamedSlice) bool { return streamed.height < current.height })
 		state.offers = slices.DeleteFunc(state.offers, func(sent offer) bool { return sent.height+1 < current.height })
 		clear(state.cutTimes)
 		clear(state.proposalTimes)
 	}
+	m.recheckSentOffers()
 	if current.round >= schedule.FirstUnfilteredRound || m.getNodeFirm(m.config.Self) == "" {
 		return
 	}
@@ -122,6 +134,31 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 	}
 }
 
+// recheckSentOffers evaluates the offers in the state before the current height's block, which is the only one that its proposer uses.
+func (m *Mempool) recheckSentOffers() {
+	for index, made := range m.audit.offers {
+		var admissible []offeredBundle
+		for _, bundle := range made.bundles {
+			if m.config.Ledger.CheckBundle(bundle.Bundle) == nil {
+				admissible = append(admissible, offeredBundle{bundle.Bundle, m.config.Ledger.FindOpenDeadline(bundle.Bundle)})
+			}
+		}
+		m.audit.offers[index].bundles = admissible
+	}
+}
+
+// getDeferralMargin bounds how far the latest deadline that an honest proposer defers in round 0 is beyond a later reading of an honest
+// clock. The proposer defers the deadlines up to its block's due time.
+func (m *Mempool) getDeferralMargin() types.Time {
+	return types.Time(m.view.Parameters.MaxClockDriftMs + 2*m.view.Parameters.BlockIntervalMs)
+}
+
+// isDeferrable reports whether an honest proposer of round may omit a bundle with deadline, if it defers up to lastDeferredTime in round 0.
+// After a lost round it may defer every deadline.
+func isDeferrable(deadline types.Time, round types.Round, lastDeferredTime types.Time) bool {
+	return deadline != 0 && (round > 0 || deadline <= lastDeferredTime)
+}
+
 // getOfferLead returns the time from an offer of byteCount until proposer can include it, if it is idle.
 func (m *Mempool) getOfferLead(proposer transport.PeerID, byteCount int) time.Duration {
 	roundTrip, _ := m.config.Network.GetRoundTrip(proposer)
@@ -133,101 +170,6 @@ func (m *Mempool) getBusyLead() time.Duration {
 	return min(m.meter.lastBusyTime, limits.MaxBusyOfferLead)
 }
 
-// candidate is an overdue bundle. item is nil if it is verified.
-type candidate struct {
-	broadcast.Bundle
-	origin      origin
-	arrivalTime time.Duration
-	item        *item
-}
-
-// listCandidates returns the oldest transfers and action of each firm that arrived by overdueTime, the smallest first.
-// It visits the streamed bundles, those in jobs, and one more for each share and lane.
-func (m *Mempool) listCandidates(overdueTime time.Duration) (candidates []candidate) {
-	for _, owner := range m.store.shares {
-		for next := range owner.entries.iterateValues() {
-			if !m.isStreamed(next.key) {
-				candidates = append(candidates, candidate{next.getEncoded(), next.origin, next.arrival.time, nil})
-				break
-			}
-		}
-	}
-	for sender := range m.inbox.active.iterateValues() {
-		for owner := range sender.lanes.iterateValues() {
-			for next := range owner.items.iterateValues() {
-				if !m.isStreamed(next.Key) {
-					candidates = append(candidates, candidate{next.Bundle, owner.origin, next.arrival.time, next})
-					break
-				}
-			}
-		}
-	}
-	for next := range m.inbox.verifying.iterateValues() {
-		if !m.isStreamed(next.Key) {
-			candidates = append(candidates, candidate{next.Bundle, next.lane.origin, next.arrival.time, next})
-		}
-	}
-	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.arrivalTime, right.arrivalTime) })
-	isListed := map[origin]bool{}
-	candidates = slices.DeleteFunc(candidates, func(next candidate) bool {
-		firm := origin{firm: next.origin.firm, isAction: next.origin.isAction}
-		if isListed[firm] || next.arrivalTime > overdueTime || (next.item != nil && next.item.lane.source.kind != poolSource) {
-			return true
-		}
-		isListed[firm] = true
-		return false
-	})
-	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(len(left.Bytes), len(right.Bytes)) })
-	return candidates
-}
-
-func (m *Mempool) startOfferPass(overdueTime time.Duration) {
-	var keys []broadcast.Key
-	var unverified []*item
-	for _, next := range m.listCandidates(overdueTime) {
-		if len(keys) == limits.MaxOfferedBundles || m.audit.budget.GetDelay(m.getNow(), limits.OfferBurst) > 0 {
-			break
-		}
-		m.audit.budget.Spend(m.getNow(), ratelimit.GetCost(len(next.Bytes), limits.OfferBytesPerSecond))
-		if keys = append(keys, next.Key); next.item == nil {
-			continue
-		}
-		if !m.inbox.verifying.containsLink(&next.item.link) {
-			m.inbox.removeItem(next.item)
-		}
-		unverified = append(unverified, next.item)
-	}
-	if len(unverified) > 0 {
-		m.startJob(unverified, func() { m.sendOffers(keys) })
-	} else {
-		m.sendOffers(keys)
-	}
-}
-
-// sendOffers offers the valid bundles of keys, in their order. Only the last can exceed the burst that a proposer accepts.
-func (m *Mempool) sendOffers(keys []broadcast.Key) {
-	var bundles []*types.Bundle
-	var encoded []broadcast.Bundle
-	byteCount := 0
-	for _, key := range keys {
-		if next := m.store.entries[key]; next != nil && !m.isStreamed(key) && m.config.Ledger.CheckBundle(next.Bundle) == nil && !m.config.Ledger.HasDeadline(next.Bundle) {
-			bundles, encoded, byteCount = append(bundles, next.Bundle), append(encoded, next.getEncoded()), byteCount+len(next.Bytes)
-		}
-	}
-	if len(bundles) == 0 {
-		return
-	}
-	proposers := slices.DeleteFunc(slices.Clone(m.proposers), func(peer transport.PeerID) bool { return !m.isLinkTimely(peer) })
-	for _, proposer := range proposers {
-		m.audit.offers = append(m.audit.offers, offer{proposer, bundles, m.view.GetHeight(), m.getNow() + m.getOfferLead(proposer, byteCount), m.isOfferSent(proposer)})
-	}
-	if proposers = slices.DeleteFunc(proposers, func(peer transport.PeerID) bool { return !m.isOfferSent(peer) }); len(proposers) == 0 && m.isLargeSet() {
-		return
-	}
-	m.config.Broadcast.OfferBundles(proposers, encoded)
-	m.statistics.OfferedBundles += uint64(len(bundles))
-}
-
 // isOwed reports whether a block of blockCost, of which each share has signerCosts, must also take an offered bundle.
 // It depends on no local measurement, so the proposer and the voters agree.
 func (m *Mempool) isOwed(bundle *types.Bundle, signerCosts map[shareKey]types.Work, blockCost types.Work) bool {
@@ -236,11 +178,12 @@ func (m *Mempool) isOwed(bundle *types.Bundle, signerCosts map[shareKey]types.Wo
 	return blockCost+cost <= minBudget || signerCost+cost <= equalShare || (signerCost == 0 && cost <= maxFirstBundleCost)
 }
 
-// omitsOwedBundle judges a committed block of blockCost, if this node saw it built in a filtered round.
+// omitsOwedBundle judges a committed block of blockCost, if this node saw it built in a filtered round. It requires of an offered
+// bundle all that takeEntry does, so it reports no honest proposer. The marker block of types.Protocol4 has no bundle.
 func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool {
 	builderIndex := block.Header.Payload.Proposer
 	proposalTime, isProposed := m.audit.proposalTimes[builderIndex]
-	if !isProposed || block.GetHeight() != m.view.GetHeight() || m.round >= schedule.FirstUnfilteredRound {
+	if !isProposed || block.GetHeight() != m.view.GetHeight() || m.round >= schedule.FirstUnfilteredRound || m.view.IsProtocol4Due {
 		return false
 	}
 	var turns []position
@@ -252,18 +195,23 @@ func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool
 	if len(turns) != 1 {
 		return false
 	}
-	// Nobody offers the bundles of a slice, so a block owes all its slices.
-	for _, hash := range m.audit.sliceHashes[turns[0]] {
-		if !slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool { return slice.Hash == hash }) {
-			return true
-		}
+	builder := m.view.Validators.GetValidator(int(builderIndex)).NodeKey
+	// Nobody offers the bundles that a slice names, so a block owes all its slices, with those bundles.
+	if !hasStreamedSlices(block, m.audit.slices[turns[0]]) {
+		m.suspectFirm(builder)
+		return true
 	}
-	getSignerCosts := sync.OnceValue(func() map[shareKey]types.Work { return m.sumSignerCosts(block) })
-	isOmitted := func(bundle *types.Bundle) bool {
-		return m.config.Ledger.CheckBundle(bundle) == nil && !m.config.Ledger.HasDeadline(bundle) && m.isOwed(bundle, getSignerCosts(), blockCost)
+	getSignerCosts := sync.OnceValues(func() (map[shareKey]types.Work, types.Work) { return m.sumSignerCosts(block) })
+	lastDeferredTime := max(block.Header.Payload.Time, m.config.Loop.GetWallTime()) + m.getDeferralMargin()
+	isOmitted := func(bundle offeredBundle) bool {
+		// The Ledger has committed block, so CheckBundle fails if block has the bundle's batches.
+		if isDeferrable(bundle.deadline, turns[0].round, lastDeferredTime) || m.config.Ledger.CheckBundle(bundle.Bundle) != nil {
+			return false
+		}
+		signerCosts, executedCost := getSignerCosts()
+		return m.fitsBlock(bundle.Bundle, executedCost) && m.isOwed(bundle.Bundle, signerCosts, blockCost)
 	}
 	// A block can be due at once, after a backdated parent, and still take an interval.
-	builder := m.view.Validators.GetValidator(int(builderIndex)).NodeKey
 	roundTrip, _ := m.config.Network.GetRoundTrip(builder)
 	cutTime := max(min(m.audit.cutTimes[turns[0]], proposalTime), proposalTime-maxProposalDelay-roundTrip) - m.getBusyLead()
 	for _, made := range m.audit.offers {
@@ -276,8 +224,22 @@ func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool
 	return false
 }
 
+// hasStreamedSlices reports whether block has each of streamed, with the keys that its proposer has claimed.
+func hasStreamedSlices(block *types.Block, streamed []streamedSlice) bool {
+	hasKey := func(bundle *types.Bundle, key broadcast.Key) bool {
+		return broadcast.NewHashedBundle(bundle.GetEncoded()).Key == key
+	}
+	for _, claim := range streamed {
+		index := slices.IndexFunc(block.Slices, func(slice *types.Slice) bool { return slice.Hash == claim.hash })
+		if index < 0 || !slices.EqualFunc(block.Slices[index].Bundles, claim.keys, hasKey) {
+			return false
+		}
+	}
+	return true
+}
+
 // sumSignerCosts counts only the bundles in which a batch was executed, because a proposer can name any firm in others.
-func (m *Mempool) sumSignerCosts(block *types.Block) map[shareKey]types.Work {
+func (m *Mempool) sumSignerCosts(block *types.Block) (costs map[shareKey]types.Work, totalCost types.Work) {
 	costs, isCounted := map[shareKey]types.Work{}, map[types.Hash]bool{}
 	for _, slice := range block.Slices {
 		for _, bundle := range slice.Bundles {
@@ -288,9 +250,11 @@ func (m *Mempool) sumSignerCosts(block *types.Block) map[shareKey]types.Work {
 				isCounted[batch.ID] = true
 			}
 			if hasNewBatch {
-				costs[getSignerShare(bundle)] += getCost(bundle, &m.view.Parameters)
+				cost := getCost(bundle, &m.view.Parameters)
+				costs[getSignerShare(bundle)] += cost
+				totalCost += cost
 			}
 		}
 	}
-	return costs
+	return costs, totalCost
 }

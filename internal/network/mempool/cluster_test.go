@@ -87,6 +87,9 @@ type testNode struct {
 	height        types.Height
 	commitHeights map[types.Hash]types.Height
 	omissionCount int
+	// deadlines and refusedHeights, the height whose block cannot include a bundle, are by bundle id.
+	deadlines      map[types.Hash]types.Time
+	refusedHeights map[types.Hash]types.Height
 }
 
 func (n *testNode) CheckBundle(bundle *types.Bundle) error {
@@ -95,7 +98,7 @@ func (n *testNode) CheckBundle(bundle *types.Bundle) error {
 		return chain.ErrBatchCommitted
 	case batch.CheckedHeight > n.height:
 		return chain.ErrBatchEarly
-	case !batch.IsInWindow(n.height+1, testWindow) || bundle.GetFirm() == unauthorizedFirm:
+	case !batch.IsInWindow(n.height+1, testWindow) || bundle.GetFirm() == unauthorizedFirm || n.refusedHeights[bundle.ID] == n.height+1:
 		return errInadmissible
 	}
 	return nil
@@ -105,8 +108,8 @@ func (n *testNode) FindBatch(id types.Hash) (types.Position, bool) {
 	return types.Position{Height: n.commitHeights[id]}, n.commitHeights[id] > 0
 }
 
-func (n *testNode) HasDeadline(*types.Bundle) bool { return false }
-func (n *testNode) GetFirmCount() int              { return testFirmCount }
+func (n *testNode) FindOpenDeadline(bundle *types.Bundle) types.Time { return n.deadlines[bundle.ID] }
+func (n *testNode) GetFirmCount() int                                { return testFirmCount }
 
 type testCluster struct {
 	testing.TB

@@ -74,6 +74,8 @@ type item struct {
 	lane    *lane
 	link    listLink
 	arrival timestamp
+	// isInvalid is set by a job, and isRechecked once recheckRefusedOffers has verified the item again.
+	isInvalid, isRechecked bool
 }
 
 // inbox holds the unverified bundles.
@@ -93,6 +95,8 @@ type inbox struct {
 	// verifying holds the items of the jobCount running jobs.
 	verifying linkedList[item]
 	jobCount  int
+	// refusedOffers holds the offered items that were inadmissible, until the height after their arrival or broadcast.PoolLifetime.
+	refusedOffers []*item
 }
 
 func newInbox() inbox {

@@ -47,8 +47,8 @@ type Ledger interface {
 	CheckBundle(*types.Bundle) error
 	// FindBatch returns the position at which a batch was executed.
 	FindBatch(id types.Hash) (types.Position, bool)
-	// HasDeadline reports whether a proposer may have to defer a bundle because of the block's time.
-	HasDeadline(*types.Bundle) bool
+	// FindOpenDeadline returns the earliest deadline of a bundle that the next block's time must be below, or 0.
+	FindOpenDeadline(*types.Bundle) types.Time
 	GetFirmCount() int
 }
 
@@ -150,6 +150,7 @@ func (m *Mempool) EnterRound(view *schedule.View, round types.Round, dueAt time.
 		m.removeObsoleteEntries()
 		m.removeObsoleteItems()
 		m.resendExpiredBundles()
+		m.recheckRefusedOffers()
 	}
 	m.startAuditRound(dueAt)
 	m.sendOverdueBundles()

@@ -134,6 +134,10 @@ func (m *Mempool) hasSavedShare(owner *share, budget types.Work, totalWeight uin
 	return owner.next == owner.entries.getFront() && m.draft.totalCost <= budget && uint64(owner.next.cost)*totalWeight <= heightCount*uint64(budget)*owner.weight.value
 }
 
+func (m *Mempool) fitsBlock(bundle *types.Bundle, blockCost types.Work) bool {
+	return blockCost+getCost(bundle, &m.view.Parameters) <= m.view.Parameters.MaxBlockWork
+}
+
 func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 	m.markVisited(taken)
 	cost := getCost(taken.Bundle, &m.view.Parameters)
@@ -141,7 +145,7 @@ func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 		_, isCommitted := m.config.Ledger.FindBatch(batch.ID)
 		return !isCommitted && !m.draft.hasBatch[batch.ID]
 	})
-	if !hasNewBatch || m.draft.totalCost+cost > m.view.Parameters.MaxBlockWork || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
+	if !hasNewBatch || !m.fitsBlock(taken.Bundle, m.draft.totalCost) || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
 		(request.IsDeferred != nil && request.IsDeferred(taken.Bundle)) {
 		return
 	}

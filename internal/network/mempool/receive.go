@@ -100,6 +100,20 @@ func (m *Mempool) markOffered(offered *entry) {
 	m.store.offered.pushBack(offered, &offered.offerLink)
 }
 
+// recheckRefusedOffers verifies the refused offers of earlier heights again, because their validators may have been a height ahead.
+func (m *Mempool) recheckRefusedOffers() {
+	var items []*item
+	m.inbox.refusedOffers = slices.DeleteFunc(m.inbox.refusedOffers, func(refused *item) bool {
+		if refused.isRechecked = refused.arrival.height < m.view.GetHeight(); refused.isRechecked {
+			items = append(items, refused)
+		}
+		return refused.isRechecked || m.getNow()-refused.arrival.time >= broadcast.PoolLifetime
+	})
+	if len(items) > 0 {
+		m.startJob(items, nil)
+	}
+}
+
 // verifyNewItems is startVerification after a message. That makes no space, so the lanes that wait are visited only every scanInterval.
 func (m *Mempool) verifyNewItems() {
 	if m.getNow() < m.inbox.nextScanTime {
@@ -197,6 +211,7 @@ func (m *Mempool) startJob(items []*item, done func()) {
 		if m.admitItems(items, verdicts); done != nil {
 			done()
 		}
+		m.recheckRefusedOffers()
 		m.startVerification()
 	})
 }
@@ -242,8 +257,11 @@ func (m *Mempool) admitItems(items []*item, verdicts map[broadcast.Key]verdict) 
 		stored := m.storeItem(received, result.bundle)
 		switch {
 		case result.isInvalid:
+			received.isInvalid = true
 			m.muteSource(sender)
 			m.config.Broadcast.ReportInvalidBundle(received.Key)
+		case stored == nil && sender.kind == offerSource && !received.isRechecked:
+			m.inbox.refusedOffers = append(m.inbox.refusedOffers, received)
 		case stored == nil || (tree != noTree && stored.relayedTrees.Contains(tree)):
 			m.chargeWaste(sender, len(received.Bytes))
 		case sender.kind == offerSource:

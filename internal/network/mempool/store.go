@@ -152,7 +152,18 @@ func (m *Mempool) removeObsoleteEntries() {
 			m.removeEntry(front)
 		}
 	}
-	removePrefix(&m.store.received, func(candidate *entry) bool { return m.isExpired(candidate.arrival) })
+	for range m.store.received.elements.Len() {
+		front := m.store.received.getFront()
+		if !m.isExpired(front.arrival) {
+			break
+		}
+		// An offer binds this node however old the bundle is.
+		if front.offerLink.isLinked() {
+			m.store.received.pushBack(front, &front.expiryLink)
+		} else {
+			m.removeEntry(front)
+		}
+	}
 	m.forwarder.queues = slices.DeleteFunc(m.forwarder.queues, func(queue *submissionQueue) bool {
 		removePrefix(&queue.all, m.isObsolete)
 		return queue.all.getFront() == nil

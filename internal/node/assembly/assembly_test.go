@@ -34,8 +34,8 @@ func (emptyEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { re
 
 type testLedger struct{ *chain.State }
 
-func (testLedger) HasDeadline(*types.Bundle) bool { return false }
-func (l testLedger) GetFirmCount() int            { return len(l.GetFirms()) }
+func (testLedger) FindOpenDeadline(*types.Bundle) types.Time { return 0 }
+func (l testLedger) GetFirmCount() int                       { return len(l.GetFirms()) }
 
 // harness is the assembler of round 0's proposer, without peers.
 type harness struct {

@@ -48,8 +48,8 @@ func (l mempoolLedger) CheckBundle(bundle *types.Bundle) error {
 	return err
 }
 
-func (l mempoolLedger) HasDeadline(bundle *types.Bundle) bool {
-	return l.GetDeadlineFinder().FindOpenDeadline(bundle.Batches) != 0
+func (l mempoolLedger) FindOpenDeadline(bundle *types.Bundle) types.Time {
+	return l.GetDeadlineFinder().FindOpenDeadline(bundle.Batches)
 }
 
 func (l mempoolLedger) GetFirmCount() int { return len(l.GetFirms()) }

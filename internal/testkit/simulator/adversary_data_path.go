@@ -50,7 +50,7 @@ type permissiveLedger struct{}
 
 func (permissiveLedger) CheckBundle(*types.Bundle) error             { return nil }
 func (permissiveLedger) FindBatch(types.Hash) (types.Position, bool) { return types.Position{}, false }
-func (permissiveLedger) HasDeadline(*types.Bundle) bool              { return false }
+func (permissiveLedger) FindOpenDeadline(*types.Bundle) types.Time   { return 0 }
 func (permissiveLedger) GetFirmCount() int                           { return 1 }
 
 func (a *adversary) attachDataPath(own *node) {
