@@ -229,9 +229,12 @@ func hasStreamedSlices(block *types.Block, streamed []streamedSlice) bool {
 	hasKey := func(bundle *types.Bundle, key broadcast.Key) bool {
 		return broadcast.NewHashedBundle(bundle.GetEncoded()).Key == key
 	}
+	slicesByHash := make(map[types.Hash]*types.Slice, len(block.Slices))
+	for _, slice := range block.Slices {
+		slicesByHash[slice.Hash] = slice
+	}
 	for _, claim := range streamed {
-		index := slices.IndexFunc(block.Slices, func(slice *types.Slice) bool { return slice.Hash == claim.hash })
-		if index < 0 || !slices.EqualFunc(block.Slices[index].Bundles, claim.keys, hasKey) {
+		if slice := slicesByHash[claim.hash]; slice == nil || !slices.EqualFunc(slice.Bundles, claim.keys, hasKey) {
 			return false
 		}
 	}
