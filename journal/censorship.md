@@ -75,10 +75,30 @@ Wrong guess: saving the pace's tokens for the early cut after two censors. It ch
 
 ## Limits
 
-A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only actions with a deadline, which honest proposers may defer.
+A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only bundles with a near deadline, or with any deadline after round 0, which honest proposers may defer.
+Nor is one that fills `max_block_work` with new batches.
 An offer counts for two heights, so with a block interval below about 200 ms it probably binds nobody. That was not measured.
 
 ## The second censor in a row
 
 The three seeds pass now. A quorum can need every honest complaint, and one voter had no binding offer: a backdated parent made the block due at once although it took an interval;
 a round had one pass however long it lasted; or the pass missed a bundle in a running job. With 200 validators on 32 cores, `transfer-censorship` then had a p99 of 2.1 s and a slowest transfer of 3.2 s (one run).
+
+## One rule for voters and proposers
+
+Four bugs had two causes: voters and proposers used different tests ([a toggled key](bugs/key-toggle-demotes-honest-proposer.md), [deadlines](bugs/deadline-rows-censored-without-demotion.md)), and voters
+believed unverified claims ([slice keys](bugs/false-slice-keys-hide-censorship.md), [invalid bundles](bugs/invalid-bundles-hide-censorship.md)). A voter now complains of a bundle only if `CheckBundle` passes
+in the state before the block, the bundle fits and is owed, and no honest proposer could have deferred it. No message or block changes, and a proposer of 0.5.0 takes an offered deadline too.
+
+| Question | Chosen | Rejected, by reasoning and without a measurement |
+|---|---|---|
+| Which time makes a deadline near? | The later of the block's time and the voter's clock, plus the drift and two intervals | The block's time alone: a stalled builder backdates its block to just before an included deadline, and has deferred later ones |
+| Does a full block owe a bundle? | Not if its executed bundles leave no space | Counting all bundles, which lets copies excuse an omission for free |
+| An offer that the proposer's older state refuses | Check it again in the next height | Storing it anyway, which lets anyone put unauthorized bundles into a firm's share |
+| False keys | Compare them at the commit | Ignoring parts with an index that no slice has: an unused slice index works as well. Waiting for each slice's data, which would make voters offer what a busy honest proposer has streamed |
+| An invalid candidate | Up to seven more steps, each with up to 8 candidates of every source | The firm's next oldest bundle: a source can queue thousands. Skipping muted sources: a faulty root can get an honest relay muted. One candidate of every source in the first step, which multiplies the checks of every overloaded pass |
+
+A pass gives up on a source after 8 invalid bundles. So a faulty root that puts more than that ahead of the victim's in every tree can still hide them, until the voters leave that root. That was not tested.
+The number of firms is still read after the block. It only grows, so the voter's share is never above the proposer's.
+
+With the command of the first table, seeds 1 to 3 have the same p99 before and after: 1.95, 1.94 and 1.95 s. 3,500 simulator seeds pass.
