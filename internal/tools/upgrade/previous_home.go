@@ -39,15 +39,20 @@ func removeLaterKeys(name string, table map[string]any) (isChanged bool) {
 	return isChanged
 }
 
+// isArchiveWriter reports whether the node may write its archive. Release 0.4.0 writes every archive that it is given.
+func isArchiveWriter(home *config.Home) bool {
+	return home.Config.Archive.IsWrittenBy(home.Config.Name)
+}
+
 // convertConfig returns nil if release 0.4.0 accepts the config.toml of home. Otherwise it returns a copy for any other directory:
-// without the later keys, and with absolute paths.
+// without the later keys and an archive that another node writes, and with absolute paths.
 func convertConfig(home *config.Home) ([]byte, error) {
 	text, err := os.ReadFile(filepath.Join(home.Directory, config.FileName))
 	if err != nil {
 		return nil, err
 	}
 	var file map[string]any
-	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &file); err != nil || !removeLaterKeys("", file) {
+	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &file); err != nil || (!removeLaterKeys("", file) && isArchiveWriter(home)) {
 		return nil, err
 	}
 	setPath := func(tableName, key, path string) {
@@ -72,7 +77,9 @@ func convertConfig(home *config.Home) ([]byte, error) {
 	setPath("", "next_validator_key_file", settings.NextValidatorKeyFile)
 	setPath("api", "tls_certificate_file", settings.API.TLSCertificateFile)
 	setPath("api", "tls_key_file", settings.API.TLSKeyFile)
-	if !settings.Archive.IsS3() {
+	if !isArchiveWriter(home) {
+		delete(file, "archive")
+	} else if !settings.Archive.IsS3() {
 		setPath("archive", "location", settings.Archive.Location)
 	}
 	if err != nil {
@@ -101,6 +108,9 @@ func runInPreviousHome(home *config.Home, overrides []string, run func(directory
 	// The copy has the result of each override of a path, which may be relative to home.
 	return run(directory, slices.DeleteFunc(slices.Clone(overrides), func(override string) bool {
 		key, _, _ := strings.Cut(override, "=")
+		if strings.HasPrefix(key, "archive.") && !isArchiveWriter(home) {
+			return true
+		}
 		return strings.HasSuffix(key, "_file") || key == "data_directory" || (key == "archive.location" && home.Config.Archive.Location != "" && !home.Config.Archive.IsS3())
 	}))
 }

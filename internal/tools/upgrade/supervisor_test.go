@@ -98,3 +98,21 @@ func TestPreviousReleaseGetsAConfigWithoutLaterKeys(t *testing.T) {
 		t.Errorf("the temporary home gives the error %v, expected that it is removed", err)
 	}
 }
+
+func TestPreviousReleaseGetsAnArchiveOnlyOnItsWriter(t *testing.T) {
+	for writer, isArchiveExpected := range map[string]bool{"": true, "v000": true, "v001": false} {
+		home := &config.Home{Directory: t.TempDir()}
+		settings := config.NewValidatorDefault("v000")
+		settings.Archive.Location, settings.Archive.Writer = t.TempDir(), writer
+		chaintest.Must(0, settings.WriteFile(filepath.Join(home.Directory, config.FileName)))
+		const override = "archive.retain_heights=5000"
+		home.Config = chaintest.Must(config.LoadConfig(home.Directory, override))
+		chaintest.Must(0, runInPreviousHome(home, []string{override}, func(directory string, overrides []string) error {
+			converted, err := config.LoadConfig(directory, overrides...)
+			if hasArchive := converted.Archive.Location != ""; hasArchive != isArchiveExpected {
+				t.Errorf("with the writer %q, release 0.4.0 on v000 has an archive: %v, expected %v", writer, hasArchive, isArchiveExpected)
+			}
+			return err
+		}))
+	}
+}
