@@ -37,12 +37,15 @@ type settlementChain struct {
 	openReferences map[firmReference]bool
 }
 
-// newSettlementChain gives the account with id the opening balance getBalance(id).
-func newSettlementChain(t testing.TB, firmCount int, getBalance func(types.AccountID) types.Amount) *settlementChain {
-	return newSettlementChainOfProtocol(t, types.Protocol5, firmCount, getBalance)
+// runInEachProtocol runs check as a subtest for each protocol with instructions in which this release votes.
+func runInEachProtocol(t *testing.T, check func(t *testing.T, protocol types.ProtocolVersion)) {
+	for _, protocol := range []types.ProtocolVersion{types.Protocol4, types.Protocol5} {
+		t.Run(fmt.Sprint("protocol ", protocol), func(t *testing.T) { check(t, protocol) })
+	}
 }
 
-func newSettlementChainOfProtocol(t testing.TB, protocol types.ProtocolVersion, firmCount int, getBalance func(types.AccountID) types.Amount) *settlementChain {
+// newSettlementChain gives the account with id the opening balance getBalance(id).
+func newSettlementChain(t testing.TB, protocol types.ProtocolVersion, firmCount int, getBalance func(types.AccountID) types.Amount) *settlementChain {
 	accounts := make([]types.Account, accountsPerFirm*firmCount)
 	for id := range types.AccountID(len(accounts)) {
 		accounts[id] = types.Account{ID: id, Firm: getOwner(id), Asset: settlementAssets[id%accountsPerFirm], Balance: getBalance(id)}
@@ -53,8 +56,8 @@ func newSettlementChainOfProtocol(t testing.TB, protocol types.ProtocolVersion, 
 	return &settlementChain{consortium: &consortium{Fixture: fixture, t: t, state: fixture.NewState()}, openReferences: map[firmReference]bool{}}
 }
 
-func newFundedChain(t testing.TB, balance types.Amount) *settlementChain {
-	return newSettlementChain(t, 4, func(types.AccountID) types.Amount { return balance })
+func newFundedChain(t testing.TB, protocol types.ProtocolVersion, balance types.Amount) *settlementChain {
+	return newSettlementChain(t, protocol, 4, func(types.AccountID) types.Amount { return balance })
 }
 
 func (c *settlementChain) getTime() types.Time { return c.state.GetView().Context.ParentTime }

@@ -102,44 +102,46 @@ func (d *randomDesk) drawBatch() *types.Batch {
 }
 
 func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
-	endCounts, seedCount := map[string]int{}, 12
-	if testing.Short() {
-		seedCount = 3
-	}
-	for seed := range uint64(seedCount) {
-		d := &randomDesk{settlementChain: newFundedChain(t, 100), random: rand.New(rand.NewPCG(seed, 1))}
-		for firm := range types.FirmID(randomFirmCount) {
-			d.commit(d.signAction(getSigner(firm), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(100+uint64(firm), types.AllRoles)}}))
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		endCounts, seedCount := map[string]int{}, 12
+		if testing.Short() {
+			seedCount = 3
 		}
-		for range 100 {
-			duration, batches := []types.Time{1000, 1000, 300, 4000}[d.random.IntN(4)], make([]*types.Batch, d.random.IntN(12))
-			for index := range batches {
-				batches[index] = d.drawBatch()
+		for seed := range uint64(seedCount) {
+			d := &randomDesk{settlementChain: newFundedChain(t, protocol, 100), random: rand.New(rand.NewPCG(seed, 1))}
+			for firm := range types.FirmID(randomFirmCount) {
+				d.commit(d.signAction(getSigner(firm), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(100+uint64(firm), types.AllRoles)}}))
 			}
-			batches = slices.DeleteFunc(batches, func(batch *types.Batch) bool { // A proposer omits these too.
-				deadline := d.state.GetDeadlineFinder().FindOpenDeadline([]*types.Batch{batch})
-				return deadline != 0 && deadline <= d.getTime()+duration
-			})
-			deadlines := map[firmReference]types.Time{}
-			for _, report := range d.listReports(ledger.InstructionQuery{Limit: 100}) {
-				deadlines[firmReference{report.Firm, report.Reference}] = report.GetEffectiveDeadline()
-			}
-			for _, outcome := range d.commitAfter(duration, batches...).Results.GetResolutions() {
-				endCounts[fmt.Sprint(outcome.Kind, ":", outcome.Status)]++
-				if deadline := deadlines[firmReference{outcome.Firm, outcome.GetReference()}]; deadline != 0 && deadline <= d.getTime() && outcome.Status == types.StatusSettled {
-					t.Fatalf("seed %d: %s has settled at %d, and its deadline is %d", seed, outcome.GetReference(), d.getTime(), deadline)
+			for range 100 {
+				duration, batches := []types.Time{1000, 1000, 300, 4000}[d.random.IntN(4)], make([]*types.Batch, d.random.IntN(12))
+				for index := range batches {
+					batches[index] = d.drawBatch()
+				}
+				batches = slices.DeleteFunc(batches, func(batch *types.Batch) bool { // A proposer omits these too.
+					deadline := d.state.GetDeadlineFinder().FindOpenDeadline([]*types.Batch{batch})
+					return deadline != 0 && deadline <= d.getTime()+duration
+				})
+				deadlines := map[firmReference]types.Time{}
+				for _, report := range d.listReports(ledger.InstructionQuery{Limit: 100}) {
+					deadlines[firmReference{report.Firm, report.Reference}] = report.GetEffectiveDeadline()
+				}
+				for _, outcome := range d.commitAfter(duration, batches...).Results.GetResolutions() {
+					endCounts[fmt.Sprint(outcome.Kind, ":", outcome.Status)]++
+					if deadline := deadlines[firmReference{outcome.Firm, outcome.GetReference()}]; deadline != 0 && deadline <= d.getTime() && outcome.Status == types.StatusSettled {
+						t.Fatalf("seed %d: %s has settled at %d, and its deadline is %d", seed, outcome.GetReference(), d.getTime(), deadline)
+					}
 				}
 			}
+			d.commitAfter(20_000)
+			requireEqual(t, "number of references without an end", len(d.openReferences), 0)
 		}
-		d.commitAfter(20_000)
-		requireEqual(t, "number of references without an end", len(d.openReferences), 0)
-	}
-	for _, end := range []string{
-		"transfer:settled", "transfer:expired", "transfer:withdrawn", "transfer:superseded", "transfer:revoked", "transfer:approval_required",
-		"reference:settled", "reference:expired", "debit:settled",
-	} {
-		if endCounts[end] == 0 && !testing.Short() {
-			t.Errorf("no instruction has ended as %s; the counts are %v", end, endCounts)
+		for _, end := range []string{
+			"transfer:settled", "transfer:expired", "transfer:withdrawn", "transfer:superseded", "transfer:revoked", "transfer:approval_required",
+			"reference:settled", "reference:expired", "debit:settled",
+		} {
+			if endCounts[end] == 0 && !testing.Short() {
+				t.Errorf("no instruction has ended as %s; the counts are %v", end, endCounts)
+			}
 		}
-	}
+	})
 }

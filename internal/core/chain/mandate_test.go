@@ -47,25 +47,27 @@ func TestOnlyTheOwnerGrantsAndRevokesAMandate(t *testing.T) {
 }
 
 func TestNewGrantKeepsTheSumOfTheDay(t *testing.T) {
-	const millisecondsPerDay = 24 * 60 * 60 * 1000
-	c := newFundedChain(t, 1000)
-	signGrant := func(account types.AccountID) *types.Batch {
-		return c.signAction(getSigner(1), &action.GrantMandate{Account: account, DailyCap: 100, Expiry: types.MaxExactInteger})
-	}
-	expectCycle := func(expected types.Status, amount types.Amount) {
-		t.Helper()
-		results := c.commit(c.signAction(getSigner(0), &action.PostCycle{Deadline: types.MaxExactInteger, Positions: []action.Position{
-			{Account: getUSD(1), Amount: amount, Asset: chaintest.USD, IsDebit: true}, {Account: getUSD(2), Amount: amount, Asset: chaintest.USD},
-		}})).Results
-		requireEqual(t, "last status of the cycle", results.GetOutcome(results.GetOutcomeCount()-1).Status, expected)
-	}
-	c.commit(signGrant(getUSD(1)))
-	expectCycle(types.StatusSettled, 60)
-	c.commit(c.signAction(getSigner(1), &action.RevokeMandate{Account: getUSD(1)}))
-	expectCycle(types.StatusNoMandate, 1)
-	c.commit(signGrant(getEUR(1)), signGrant(getUSD(1)))
-	expectCycle(types.StatusLimitExceeded, 41)
-	expectCycle(types.StatusSettled, 40)
-	c.commitAfter(millisecondsPerDay)
-	expectCycle(types.StatusSettled, 100)
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		const millisecondsPerDay = 24 * 60 * 60 * 1000
+		c := newFundedChain(t, protocol, 1000)
+		signGrant := func(account types.AccountID) *types.Batch {
+			return c.signAction(getSigner(1), &action.GrantMandate{Account: account, DailyCap: 100, Expiry: types.MaxExactInteger})
+		}
+		expectCycle := func(expected types.Status, amount types.Amount) {
+			t.Helper()
+			results := c.commit(c.signAction(getSigner(0), &action.PostCycle{Deadline: types.MaxExactInteger, Positions: []action.Position{
+				{Account: getUSD(1), Amount: amount, Asset: chaintest.USD, IsDebit: true}, {Account: getUSD(2), Amount: amount, Asset: chaintest.USD},
+			}})).Results
+			requireEqual(t, "last status of the cycle", results.GetOutcome(results.GetOutcomeCount()-1).Status, expected)
+		}
+		c.commit(signGrant(getUSD(1)))
+		expectCycle(types.StatusSettled, 60)
+		c.commit(c.signAction(getSigner(1), &action.RevokeMandate{Account: getUSD(1)}))
+		expectCycle(types.StatusNoMandate, 1)
+		c.commit(signGrant(getEUR(1)), signGrant(getUSD(1)))
+		expectCycle(types.StatusLimitExceeded, 41)
+		expectCycle(types.StatusSettled, 40)
+		c.commitAfter(millisecondsPerDay)
+		expectCycle(types.StatusSettled, 100)
+	})
 }

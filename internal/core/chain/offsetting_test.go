@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
@@ -15,125 +16,149 @@ import (
 )
 
 func TestTwoRowsOffsetEachOther(t *testing.T) {
-	c := newFundedChain(t, 50)
-	c.expectOutcomes("a:waiting", c.signRows(newWaitingRow(0, 1, 100, "a")))
-	c.expectOutcomes("too large:waiting", c.signRows(newWaitingRow(1, 0, 151, "too large")))
-	c.expectOutcomes("b:waiting | a:settled b:settled", c.signRows(newWaitingRow(1, 0, 100, "b")))
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		c := newFundedChain(t, protocol, 50)
+		c.expectOutcomes("a:waiting", c.signRows(newWaitingRow(0, 1, 100, "a")))
+		c.expectOutcomes("too large:waiting", c.signRows(newWaitingRow(1, 0, 151, "too large")))
+		c.expectOutcomes("b:waiting | a:settled b:settled", c.signRows(newWaitingRow(1, 0, 100, "b")))
+	})
 }
 
 func TestGroupIsCheckedOnItsNetEffectOnlyIfItAsks(t *testing.T) {
-	c := newFundedChain(t, 50)
-	signExchange := func(name string, amount types.Amount, isNet bool) *types.Batch {
-		return c.signGroup(newPlainRow(0, 1, 100, name+"1"), newRow(getUSD(1), getUSD(0), amount, name+"2", types.OptionalFields{IsNet: isNet}))
-	}
-	c.expectOutcomes("a1:insufficient_funds a2:group_failed b1:group_failed b2:insufficient_funds c1:settled c2:settled",
-		signExchange("a", 100, false), signExchange("b", 151, true), signExchange("c", 150, true))
-	c.expectBalance(getUSD(1), 0)
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		c := newFundedChain(t, protocol, 50)
+		signExchange := func(name string, amount types.Amount, isNet bool) *types.Batch {
+			return c.signGroup(newPlainRow(0, 1, 100, name+"1"), newRow(getUSD(1), getUSD(0), amount, name+"2", types.OptionalFields{IsNet: isNet}))
+		}
+		c.expectOutcomes("a1:insufficient_funds a2:group_failed b1:group_failed b2:insufficient_funds c1:settled c2:settled",
+			signExchange("a", 100, false), signExchange("b", 151, true), signExchange("c", 150, true))
+		c.expectBalance(getUSD(1), 0)
+	})
 }
 
 func TestRingSettlesInOneBlockDespiteUnfundableRows(t *testing.T) {
-	const firmCount, ringAmount = 40, 100
-	for _, blocking := range [][]types.Amount{nil, {1}, {ringAmount - 1}, {ringAmount}, {ringAmount + 1}, {types.MaxAmount}, {30, 30}, {70, 70, 5000}} {
-		for _, payee := range []types.FirmID{6, 8, 20, firmCount} {
-			c := newSettlementChain(t, firmCount+1, func(types.AccountID) types.Amount { return 0 })
-			c.isUnchecked = true
-			var batches []*types.Batch
-			for _, amount := range blocking {
-				batches = append(batches, c.signRows(newWaitingRow(7, payee, amount, c.newReference())))
-			}
-			for firm := range types.FirmID(firmCount) {
-				batches = append(batches, c.signRows(newWaitingRow(firm, (firm+1)%firmCount, ringAmount, "ring")))
-			}
-			// A row of the ring's amount to another member closes a smaller ring, or takes the place of firm 7's.
-			if count := countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled]; count != firmCount {
-				t.Errorf("with older rows of %v from firm 7 to firm %d, %d rows have settled, expected %d", blocking, payee, count, firmCount)
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		const firmCount, ringAmount = 40, 100
+		for _, blocking := range [][]types.Amount{nil, {1}, {ringAmount - 1}, {ringAmount}, {ringAmount + 1}, {types.MaxAmount}, {30, 30}, {70, 70, 5000}} {
+			for _, payee := range []types.FirmID{6, 8, 20, firmCount} {
+				c := newSettlementChain(t, protocol, firmCount+1, func(types.AccountID) types.Amount { return 0 })
+				c.isUnchecked = true
+				var batches []*types.Batch
+				for _, amount := range blocking {
+					batches = append(batches, c.signRows(newWaitingRow(7, payee, amount, c.newReference())))
+				}
+				for firm := range types.FirmID(firmCount) {
+					batches = append(batches, c.signRows(newWaitingRow(firm, (firm+1)%firmCount, ringAmount, "ring")))
+				}
+				// A row of the ring's amount to another member closes a smaller ring, or takes the place of firm 7's.
+				if count := countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled]; count != firmCount {
+					t.Errorf("with older rows of %v from firm 7 to firm %d, %d rows have settled, expected %d", blocking, payee, count, firmCount)
+				}
 			}
 		}
-	}
+	})
 }
 
 // Each unfundable row would almost be funded by the one before it, which is unfundable too.
 func TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow(t *testing.T) {
-	const firmCount = 40
-	for seed := range uint64(10) {
-		c, order := newSettlementChain(t, firmCount+1, func(types.AccountID) types.Amount { return 0 }), rand.New(rand.NewPCG(seed, 0)).Perm(firmCount)
-		c.isUnchecked = true
-		var batches []*types.Batch
-		for rank, payee := range append(slices.Clone(order[1:]), firmCount) {
-			firm := types.FirmID(order[rank])
-			batches = append(batches, c.signRows(newWaitingRow(firm, types.FirmID(payee), types.Amount(1000+rank), "unfundable"), newWaitingRow(firm, (firm+1)%firmCount, 100, "ring")))
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		const firmCount = 40
+		for seed := range uint64(10) {
+			c, order := newSettlementChain(t, protocol, firmCount+1, func(types.AccountID) types.Amount { return 0 }), rand.New(rand.NewPCG(seed, 0)).Perm(firmCount)
+			c.isUnchecked = true
+			var batches []*types.Batch
+			for rank, payee := range append(slices.Clone(order[1:]), firmCount) {
+				firm := types.FirmID(order[rank])
+				batches = append(batches, c.signRows(newWaitingRow(firm, types.FirmID(payee), types.Amount(1000+rank), "unfundable"), newWaitingRow(firm, (firm+1)%firmCount, 100, "ring")))
+			}
+			requireEqual(t, fmt.Sprint("settled rows of seed ", seed), countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled], firmCount)
 		}
-		requireEqual(t, fmt.Sprint("settled rows of seed ", seed), countStatuses(map[types.Status]int{}, c.commit(batches...), types.TransferOutcome)[types.StatusSettled], firmCount)
-	}
+	})
 }
 
 // With cursors in lockstep, the two rows would never be candidates in the same block.
 func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) {
-	const shareLength, maxBlockCount = 2048, 100
-	c := newFundedChain(t, 0)
-	c.isUnchecked = true
-	signUnfundable := func(firm types.FirmID, count int) []*types.Batch {
-		return c.signManyRows(count, func(reference string) types.Transfer { return newWaitingRow(firm, 2, 1000, reference) })
-	}
-	c.commit(slices.Concat([]*types.Batch{c.signRows(newWaitingRow(0, 1, 5, "a"))}, signUnfundable(0, 3*shareLength-1),
-		signUnfundable(1, 3*shareLength/2), []*types.Batch{c.signRows(newWaitingRow(1, 0, 5, "b"))}, signUnfundable(1, 3*shareLength/2-1))...)
-	restored := restoreSnapshot(t, c.Fixture, c.state)
-	for range maxBlockCount {
-		result := c.commit()
-		requireEqual(t, "context after a snapshot", chaintest.CommitBlock(restored, result.Block).NextView.Context, result.NextView.Context)
-		if result.Results.GetOutcomeCount() > 0 {
-			requireEqual(t, "outcomes", describeOutcomes(result), "| a:settled b:settled")
-			return
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		const shareLength, maxBlockCount = 2048, 100
+		c := newFundedChain(t, protocol, 0)
+		c.isUnchecked = true
+		signUnfundable := func(firm types.FirmID, count int) []*types.Batch {
+			return c.signManyRows(count, func(reference string) types.Transfer { return newWaitingRow(firm, 2, 1000, reference) })
 		}
-	}
-	t.Errorf("the rows have not settled in %d blocks", maxBlockCount)
+		c.commit(slices.Concat([]*types.Batch{c.signRows(newWaitingRow(0, 1, 5, "a"))}, signUnfundable(0, 3*shareLength-1),
+			signUnfundable(1, 3*shareLength/2), []*types.Batch{c.signRows(newWaitingRow(1, 0, 5, "b"))}, signUnfundable(1, 3*shareLength/2-1))...)
+		restored := restoreSnapshot(t, c.Fixture, c.state)
+		for range maxBlockCount {
+			result := c.commit()
+			requireEqual(t, "context after a snapshot", chaintest.CommitBlock(restored, result.Block).NextView.Context, result.NextView.Context)
+			if result.Results.GetOutcomeCount() > 0 {
+				requireEqual(t, "outcomes", describeOutcomes(result), "| a:settled b:settled")
+				return
+			}
+		}
+		t.Errorf("the rows have not settled in %d blocks", maxBlockCount)
+	})
 }
 
 func TestTwoRowsInsideLongQueuesOffsetEachOtherWithinTenBlocks(t *testing.T) {
-	const queueLength, blockCount = 16_384, 10
-	c := newFundedChain(t, 0)
-	c.isUnchecked = true
-	signQueue := func(firm types.FirmID, index int) []*types.Batch {
-		next := -1
-		return c.signManyRows(queueLength, func(reference string) types.Transfer {
-			if next++; next == index {
-				return newWaitingRow(firm, 1-firm, 5, reference)
-			}
-			return newWaitingRow(firm, 2, 1000, reference)
-		})
-	}
-	counts := countStatuses(map[types.Status]int{}, c.commit(slices.Concat(signQueue(0, queueLength/4), signQueue(1, queueLength*3/4))...), types.TransferOutcome)
-	requireEqual(t, "waiting rows", counts[types.StatusWaiting], 2*queueLength)
-	for range blockCount {
-		countStatuses(counts, c.commit(), types.TransferOutcome)
-	}
-	var violation error
-	if counts[types.StatusSettled] != 2 {
-		violation = fmt.Errorf("%d rows have settled in %d blocks, expected 2", counts[types.StatusSettled], blockCount)
-	}
-	knownissue.ExpectFailure(t, "offsetting-misses-rows-in-long-queues", violation)
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		const queueLength, blockCount = 16_384, 10
+		c := newFundedChain(t, protocol, 0)
+		c.isUnchecked = true
+		signQueue := func(firm types.FirmID, index int) []*types.Batch {
+			next := -1
+			return c.signManyRows(queueLength, func(reference string) types.Transfer {
+				if next++; next == index {
+					return newWaitingRow(firm, 1-firm, 5, reference)
+				}
+				return newWaitingRow(firm, 2, 1000, reference)
+			})
+		}
+		counts := countStatuses(map[types.Status]int{}, c.commit(slices.Concat(signQueue(0, queueLength/4), signQueue(1, queueLength*3/4))...), types.TransferOutcome)
+		requireEqual(t, "waiting rows", counts[types.StatusWaiting], 2*queueLength)
+		for range blockCount {
+			countStatuses(counts, c.commit(), types.TransferOutcome)
+		}
+		var violation error
+		if counts[types.StatusSettled] != 2 {
+			violation = fmt.Errorf("%d rows have settled in %d blocks, expected 2", counts[types.StatusSettled], blockCount)
+		}
+		knownissue.ExpectFailure(t, "offsetting-misses-rows-in-long-queues", violation)
+	})
 }
 
 // The three debits sum to 2^64, which is 0 in 64 bits.
 func TestUnfundedAmountsThatWrapCreateNoMoney(t *testing.T) {
-	c := newFundedChain(t, 0)
-	newRows := func(name string, fields types.OptionalFields) []types.Transfer {
-		return []types.Transfer{
-			newRow(getUSD(0), getUSD(1), types.MaxAmount, name+"1", fields), newRow(getUSD(0), getUSD(2), types.MaxAmount, name+"2", fields), newRow(getUSD(0), getUSD(3), 2, name+"3", fields),
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		c := newFundedChain(t, protocol, 0)
+		newRows := func(name string, fields types.OptionalFields) []types.Transfer {
+			return []types.Transfer{
+				newRow(getUSD(0), getUSD(1), types.MaxAmount, name+"1", fields), newRow(getUSD(0), getUSD(2), types.MaxAmount, name+"2", fields), newRow(getUSD(0), getUSD(3), 2, name+"3", fields),
+			}
 		}
-	}
-	c.expectOutcomes("a1:waiting a2:waiting a3:waiting b1:waiting b2:waiting b3:waiting c1:insufficient_funds c2:group_failed c3:group_failed",
-		c.signRows(newRows("a", waitFields)...), c.signGroup(newRows("b", waitFields)...), c.signGroup(newRows("c", types.OptionalFields{IsNet: true})...))
-	requireEqual(t, "shortfall", c.getReport(0, "b1").Shortfalls[0].Amount, types.MaxAmount)
-	c.expectOutcomes("back:waiting | a1:settled back:settled", c.signRows(newWaitingRow(1, 0, types.MaxAmount, "back")))
+		c.expectOutcomes("a1:waiting a2:waiting a3:waiting b1:waiting b2:waiting b3:waiting c1:insufficient_funds c2:group_failed c3:group_failed",
+			c.signRows(newRows("a", waitFields)...), c.signGroup(newRows("b", waitFields)...), c.signGroup(newRows("c", types.OptionalFields{IsNet: true})...))
+		requireEqual(t, "shortfall", c.getReport(0, "b1").Shortfalls[0].Amount, types.MaxAmount)
+		c.expectOutcomes("back:waiting | a1:settled back:settled", c.signRows(newWaitingRow(1, 0, types.MaxAmount, "back")))
+	})
 }
 
 func TestDailyThresholdBoundsTheSumOfAnOffsetSet(t *testing.T) {
-	c := newFundedChain(t, 0)
-	c.commit(c.signAs(0, "limit", newDailyThreshold(100)))
-	c.expectOutcomes("a:waiting b:waiting c:waiting d:waiting | a:settled c:settled",
-		c.signRows(newWaitingRow(0, 1, 60, "a"), newWaitingRow(0, 1, 60, "b")), c.signRows(newWaitingRow(1, 0, 60, "c"), newWaitingRow(1, 0, 60, "d")))
-	c.expectOutcomes("| b:approval_required")
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		c := newFundedChain(t, protocol, 0)
+		c.commit(c.signAs(0, "limit", newDailyThreshold(100)))
+		c.expectOutcomes("a:waiting b:waiting c:waiting d:waiting | a:settled c:settled",
+			c.signRows(newWaitingRow(0, 1, 60, "a"), newWaitingRow(0, 1, 60, "b")), c.signRows(newWaitingRow(1, 0, 60, "c"), newWaitingRow(1, 0, 60, "d")))
+		if protocol == types.Protocol4 {
+			c.expectOutcomes("| b:approval_required")
+			return
+		}
+		c.expectOutcomes("")
+		report := c.getReport(0, "b")
+		requireEqual(t, "missing firms", fmt.Sprint(report.MissingFirms), "[0]")
+		c.commit(c.signAs(0, "key", &action.SetKeys{Keys: []types.FirmKey{newFirmKey(50, types.RoleApprove)}}))
+		c.expectOutcomes("approval:approved | b:settled d:settled", c.SignAction(chaintest.Signer{KeyNumber: 50}, 1, "approval", &action.ApproveGroup{Group: report.GetID()}))
+	})
 }
 
 const dayFirmCount, dayBlockCount = 40, 600
@@ -165,13 +190,13 @@ func drawPaymentDay(seed uint64, count int) (payments []dayPayment) {
 
 // settlePaymentDay returns the share of the value that settles. A firm opens with its net debit of the day if grossShare is 0, and
 // otherwise with that share of its gross debits.
-func settlePaymentDay(t testing.TB, payments []dayPayment, grossShare float64) float64 {
+func settlePaymentDay(t testing.TB, protocol types.ProtocolVersion, payments []dayPayment, grossShare float64) float64 {
 	var debits, credits [dayFirmCount]types.Amount
 	var totalValue, settledValue types.Amount
 	for _, payment := range payments {
 		debits[payment.payer], credits[payment.payee], totalValue = debits[payment.payer]+payment.amount, credits[payment.payee]+payment.amount, totalValue+payment.amount
 	}
-	c := newSettlementChain(t, dayFirmCount, func(id types.AccountID) types.Amount {
+	c := newSettlementChain(t, protocol, dayFirmCount, func(id types.AccountID) types.Amount {
 		if firm := getOwner(id); grossShare == 0 {
 			return debits[firm] - min(debits[firm], credits[firm])
 		}
@@ -205,14 +230,16 @@ func settlePaymentDay(t testing.TB, payments []dayPayment, grossShare float64) f
 }
 
 func TestPaymentDaySettlesWithScarceFunds(t *testing.T) {
-	for seed := uint64(1); seed <= 3 && (seed == 1 || !testing.Short()); seed++ {
-		payments := drawPaymentDay(seed, 20_000)
-		for grossShare, expected := range map[float64]float64{0: 1, 0.005: 0.6} {
-			if share := settlePaymentDay(t, payments, grossShare); share < expected {
-				t.Errorf("seed %d with a gross share of %v settles %.4f of the value, expected at least %v", seed, grossShare, share, expected)
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		for seed := uint64(1); seed <= 3 && (seed == 1 || !testing.Short()); seed++ {
+			payments := drawPaymentDay(seed, 20_000)
+			for grossShare, expected := range map[float64]float64{0: 1, 0.005: 0.6} {
+				if share := settlePaymentDay(t, protocol, payments, grossShare); share < expected {
+					t.Errorf("seed %d with a gross share of %v settles %.4f of the value, expected at least %v", seed, grossShare, share, expected)
+				}
 			}
 		}
-	}
+	})
 }
 
 // BenchmarkPaymentDay reports the share of the value that settles.
@@ -222,7 +249,7 @@ func BenchmarkPaymentDay(b *testing.B) {
 			b.Run(fmt.Sprintf("payments=%d/share=%v", paymentCount, grossShare), func(b *testing.B) {
 				for b.Loop() {
 					for seed := uint64(1); seed <= 3; seed++ {
-						b.ReportMetric(100*settlePaymentDay(b, drawPaymentDay(seed, paymentCount), grossShare), fmt.Sprint("percent-of-seed", seed))
+						b.ReportMetric(100*settlePaymentDay(b, types.Protocol5, drawPaymentDay(seed, paymentCount), grossShare), fmt.Sprint("percent-of-seed", seed))
 					}
 				}
 			})

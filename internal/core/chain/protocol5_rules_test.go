@@ -15,15 +15,15 @@ import (
 // runInBothProtocols runs check on a chain of protocol 4, whose blocks must keep their outcomes, and on one of protocol 5.
 // Each account has 100. selectExpected returns its argument for the protocol of the run.
 func runInBothProtocols(t *testing.T, check func(c *settlementChain, selectExpected func(inProtocol4, inProtocol5 string) string)) {
-	for index, protocol := range []types.ProtocolVersion{types.Protocol4, types.Protocol5} {
-		t.Run(fmt.Sprint("protocol ", protocol), func(t *testing.T) {
-			check(newChainOfProtocol(t, protocol), func(inProtocol4, inProtocol5 string) string { return []string{inProtocol4, inProtocol5}[index] })
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		check(newChainOfProtocol(t, protocol), func(inProtocol4, inProtocol5 string) string {
+			return []string{inProtocol4, inProtocol5}[protocol-types.Protocol4]
 		})
-	}
+	})
 }
 
 func newChainOfProtocol(t *testing.T, protocol types.ProtocolVersion) *settlementChain {
-	return newSettlementChainOfProtocol(t, protocol, 4, func(types.AccountID) types.Amount { return 100 })
+	return newSettlementChain(t, protocol, 4, func(types.AccountID) types.Amount { return 100 })
 }
 
 // signFunding pays 100 from firm 3 to the USD account of firm.
@@ -155,7 +155,7 @@ func TestRowSettlesAfterItsThresholdIsRemoved(t *testing.T) {
 
 func TestNewDayQueuesOnlyTheRowsThatFitTheDailyThresholdTogether(t *testing.T) {
 	const millisecondsPerDay = 24 * 60 * 60 * 1000
-	c := newFundedChain(t, 1000)
+	c := newFundedChain(t, types.Protocol5, 1000)
 	c.commit(c.signAs(0, "limit", &action.SetDailyThreshold{Asset: chaintest.USD, Amount: 100}), c.signWaitingRow("today", 100))
 	for index, amount := range []types.Amount{60, 60, 40} {
 		c.commit(c.signRows(newRow(getUSD(0), getUSD(1), amount, fmt.Sprint("row-", index), types.OptionalFields{CanWait: true, Deadline: 5 * millisecondsPerDay})))
@@ -169,7 +169,7 @@ func TestNewDayQueuesOnlyTheRowsThatFitTheDailyThresholdTogether(t *testing.T) {
 
 func TestReviewOfManyRowsContinuesInLaterBlocks(t *testing.T) {
 	const rowCount, firmBudget = 10_000, 8192
-	c := newFundedChain(t, 2*rowCount)
+	c := newFundedChain(t, types.Protocol5, 2*rowCount)
 	c.commit(c.signAs(0, "limit", &action.SetApprovalThreshold{Asset: chaintest.USD, Amount: 1}))
 	rows := make([]types.Transfer, rowCount)
 	for index := range rows {
@@ -191,6 +191,37 @@ func TestNewWaitingRowLeavesTheFundsToOlderRowsThatFit(t *testing.T) {
 		c.expectOutcomes(selectExpected("funds:settled new:settled last:settled", "funds:settled new:waiting last:waiting | old:settled last:settled"),
 			c.signFunding(0), c.signWaitingRow("new", 100), c.signWaitingRow("last", 40))
 	})
+}
+
+func TestNewWaitingRowSettlesAtOnceIfTheOlderRowsKeepTheirFunds(t *testing.T) {
+	c := newFundedChain(t, types.Protocol5, 100)
+	c.commit(c.signWaitingRow("large", 201), c.signWaitingRow("old", 150))
+	c.expectOutcomes("funds:settled first:settled second:settled third:waiting | old:settled",
+		c.signFunding(0), c.signWaitingRow("first", 30), c.signWaitingRow("second", 20), c.signWaitingRow("third", 1))
+}
+
+func TestQueuedRowThatExceedsTheDailyThresholdAwaitsAnApproval(t *testing.T) {
+	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+		const keyNumber = 100
+		c.commit(c.signRows(newRow(getUSD(0), getUSD(3), 100, "drain", types.OptionalFields{})),
+			c.signAs(0, "key", &action.SetKeys{Keys: []types.FirmKey{newFirmKey(keyNumber, types.RoleApprove)}}),
+			c.signAs(0, "limit", &action.SetDailyThreshold{Asset: chaintest.USD, Amount: 50}))
+		c.commit(c.signWaitingRow("first", 30), c.signWaitingRow("second", 30), c.signWaitingRow("third", 20))
+		c.expectOutcomes(selectExpected("funds:settled | first:settled second:approval_required third:settled", "funds:settled | first:settled third:settled"), c.signFunding(0))
+		if c.state.GetView().Protocol == types.Protocol5 {
+			report := c.getReport(0, "second")
+			requireEqual(c.t, "stage and missing firms", fmt.Sprint(report.Stage, report.MissingFirms), "unapproved [0]")
+			c.commit(c.signAction(chaintest.Signer{KeyNumber: keyNumber}, &action.ApproveGroup{Group: report.GetID()}))
+			c.expectBalance(getUSD(0), 20)
+		}
+	})
+}
+
+func TestUnfundedRowUsesNoPartOfARaisedDailyThreshold(t *testing.T) {
+	c := newFundedChain(t, types.Protocol5, 100)
+	c.commit(c.signAs(0, "limit", &action.SetDailyThreshold{Asset: chaintest.USD, Amount: 10}), c.signWaitingRow("unfunded", 150), c.signWaitingRow("funded", 80))
+	c.commit(c.signAs(0, "raise", &action.SetDailyThreshold{Asset: chaintest.USD, Amount: 200}))
+	c.expectOutcomes("| funded:settled")
 }
 
 func TestFirmThatIsNoPartyCannotTellWhetherAnInstructionExists(t *testing.T) {
@@ -221,7 +252,7 @@ func TestCyclesOfAHouseUseNoShareOfItsMember(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const cycleCount = 14_000
 	for _, isUpgraded := range []bool{false, true} {
-		c := newSettlementChainOfProtocol(t, types.Protocol4, 4, func(id types.AccountID) types.Amount { return map[types.FirmID]types.Amount{3: 1000}[getOwner(id)] })
+		c := newSettlementChain(t, types.Protocol4, 4, func(id types.AccountID) types.Amount { return map[types.FirmID]types.Amount{3: 1000}[getOwner(id)] })
 		c.isUnchecked = true
 		batches := []*types.Batch{c.signMandate(getUSD(1), 100, farDeadline)}
 		for index := range cycleCount {

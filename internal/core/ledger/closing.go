@@ -215,7 +215,7 @@ func (r *release) updateHead(id types.AccountID) {
 	}
 }
 
-// tryHead ends the instruction of head, or moves it to an account that lacks its need, or leaves it to a later block.
+// tryHead ends the instruction of head, moves it to an account that lacks its need, returns it to the unapproved ones, or leaves it to a later block.
 func (r *release) tryHead(head queueHead) {
 	set, accountFirm := r.instructions, r.accounts.resolveAccount(head.account).firm
 	if !r.budget.canStart(accountFirm) {
@@ -246,6 +246,11 @@ func (r *release) tryHead(head queueHead) {
 		return
 	}
 	status := r.checkSettlement(instruction, r.blockTime)
+	if r.canAwaitApproval(instruction, status) {
+		r.returnToUnapproved(instruction)
+		r.updateHead(head.account)
+		return
+	}
 	r.endQueued(instruction, status)
 	for _, debit := range r.buffers.netDebits { // findShortage has listed the accounts.
 		r.updateHead(debit.account)

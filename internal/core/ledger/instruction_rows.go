@@ -132,15 +132,19 @@ func (e *Execution) decideRows(unit *rowUnit, draft *Instruction, conditions row
 	return types.StatusWaiting, -1
 }
 
-// overtakesFundedInstruction reports whether the rows that findShortage has just found funded need the balance of an account whose
-// queue has an instruction that fits too. From types.Protocol5 on they then wait, so that the closing step settles the older one first.
+// overtakesFundedInstruction reports whether the rows that findShortage has just found funded would leave an account less than the sum
+// of the queued needs that each fit it. From types.Protocol5 on they then wait, so that the closing step settles the older ones first.
 func (e *Execution) overtakesFundedInstruction() bool {
 	return e.view.Protocol >= types.Protocol5 && slices.ContainsFunc(e.buffers.netDebits, func(debit netDebit) bool {
 		if debit.need.clamp() == 0 {
 			return false
 		}
 		account := &e.accounts.resolveAccount(debit.account).accountRecord
-		return account.mayHaveQueue && e.instructions.findQueued(account, uint64(e.getAvailable(account)), nil) != 0
+		if !account.mayHaveQueue {
+			return false
+		}
+		available := uint64(e.getAvailable(account))
+		return e.instructions.needs.sumNeeds(account.id, available).add(debit.need).clamp() > available
 	})
 }
 

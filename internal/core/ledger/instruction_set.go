@@ -39,6 +39,8 @@ type InstructionSet struct {
 	// of the account's owner, so that the closing step never visits a cycle at the cost of a member.
 	cycleQueues    orderedIndex
 	hasCycleQueues bool
+	// needs has the instructions of queues and cycleQueues.
+	needs queuedNeeds
 	// unapproved has each instruction that isReviewable, under each firm that has approved it.
 	unapproved orderedIndex
 	// lookups has a hash for each reference, for the id, and for what another post is compared with.
@@ -164,6 +166,7 @@ func (s *InstructionSet) seal() *InstructionSet {
 	if s.editor != nil {
 		s.editor = nil
 		s.table.getRoot()
+		s.needs.cacheSums()
 	}
 	return s
 }

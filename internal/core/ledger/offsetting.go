@@ -312,15 +312,17 @@ func (o *offsetting) listSelected() (selected []*offsetCandidate) {
 	return selected
 }
 
-// dropUnauthorized ends the selected instructions that fail the checks at settlement, and drops those that exceed a daily threshold
-// only together with older ones.
+// dropUnauthorized ends the selected instructions that fail the checks at settlement. It only drops those that can await an approval,
+// and those that exceed a daily threshold only together with older ones.
 func (o *offsetting) dropUnauthorized() {
 	var sums dailySums
 	for _, candidate := range o.listSelected() {
 		o.accounts.reserveAccounts(2 * len(candidate.instruction.Legs))
 		if status := o.checkSettlement(candidate.instruction, o.blockTime); status != types.StatusSettled {
 			o.dropCandidate(candidate)
-			o.endCandidate(candidate, status)
+			if !o.canAwaitApproval(candidate.instruction, status) {
+				o.endCandidate(candidate, status)
+			}
 		} else if len(o.directory.listMissingFirms(candidate.instruction, &sums)) > 0 {
 			o.dropCandidate(candidate)
 		}

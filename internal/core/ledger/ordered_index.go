@@ -29,6 +29,9 @@ type indexNode struct {
 	editor   *editor
 	entries  []indexEntry
 	children []*indexNode
+	// needSum is a cache of queuedNeeds, and valid if hasNeedSum.
+	needSum    wideAmount
+	hasNeedSum bool
 }
 
 // orderedIndex is a persistent B+ tree: a copy of it is a snapshot, because an editor copies each node of another editor before it
@@ -116,6 +119,7 @@ func editNode(link **indexNode, owner *editor) *indexNode {
 		const spareCount = 2
 		*link = &indexNode{editor: owner, entries: append(make([]indexEntry, 0, len(node.entries)+spareCount), node.entries...), children: slices.Clone(node.children)}
 	}
+	(*link).hasNeedSum = false
 	return *link
 }
 

@@ -19,6 +19,7 @@ func (s *InstructionSet) getQueueEntry(instruction *Instruction) (*orderedIndex,
 func (s *InstructionSet) updateQueueEntry(instruction *Instruction, sign int) {
 	index, key := s.getQueueEntry(instruction)
 	s.updateEntry(index, key, instruction.queue.need, sign)
+	s.needs.updateCount(s.editor, instruction.Legs[instruction.queue.leg].Debit, instruction.queue.need, sign)
 }
 
 // separateCycleQueues moves the queued cycles to cycleQueues, before the first block of types.Protocol5.

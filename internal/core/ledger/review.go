@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -23,11 +22,22 @@ func (i *Instruction) isReviewable() bool {
 	return !i.queue.isQueued && i.Kind != PostedGroupInstruction && !i.isUnmatched()
 }
 
-// reviewInstructions queues those that are authorized now, oldest first and as long as they fit a daily threshold together. The others
-// keep waiting for an approval. It is the last phase, so that the vote on a block knows the deadline of all that the block can settle.
+// canAwaitApproval reports whether the queued instruction stays open although checkSettlement has returned status.
+func (e *Execution) canAwaitApproval(instruction *Instruction, status types.Status) bool {
+	return e.view.Protocol >= types.Protocol5 && status == types.StatusApprovalRequired && instruction.hasID
+}
+
+// returnToUnapproved takes instruction, which is above a threshold, out of the queues.
+func (e *Execution) returnToUnapproved(instruction *Instruction) {
+	unapproved := instruction.clone()
+	unapproved.queue = queuePosition{}
+	e.replaceInstruction(instruction, unapproved)
+}
+
+// reviewInstructions queues each that is authorized now by itself; the release returns those that exceed a daily threshold together.
+// It is the last phase, so that the vote on a block knows the deadline of all that the block can settle.
 func (c *closingStep) reviewInstructions() {
 	var budget *legBudget
-	var sums dailySums
 	for firm := range types.FirmID(len(c.directory.Firms)) {
 		sequence := c.directory.Firms[firm].reviewSequence
 		if sequence == 0 {
@@ -45,12 +55,11 @@ func (c *closingStep) reviewInstructions() {
 			sequence = entry.key.getSequence()
 			instruction := c.loadInstruction(sequence)
 			budget.chargeLegs(firm, len(instruction.Legs))
-			if nextSums := maps.Clone(sums); len(c.directory.listMissingFirms(instruction, &nextSums)) == 0 {
-				sums = nextSums
+			if c.directory.isAuthorized(instruction) {
 				c.queueReviewed(instruction)
 			}
 		}
-		c.detachDirectory() // The copy shares the thresholds, which are the keys of sums.
+		c.detachDirectory()
 		c.directory.Firms[firm].reviewSequence = sequence
 	}
 }

@@ -41,6 +41,7 @@ func (c *Chain) replayClosingStep() {
 		r.replayEnd()
 	}
 	if c.checkBalances(r.setLegs); r.isWithinBudget {
+		r.returnToUnapproved(nil)
 		r.checkProgress()
 	}
 	if legCount > 0 {
@@ -88,10 +89,13 @@ func (r *closingReplay) replayEnd() {
 	if i.deadline <= r.horizon {
 		r.fail(DeadlineRule, "reference %q with deadline %d has status %s at the horizon %d", next.GetReference(), i.deadline, next.Status, r.horizon)
 	}
+	if r.isWithinBudget {
+		r.returnToUnapproved(i)
+	}
 	isInSet, failures := r.setLegs != nil || r.hasOffsettingFailed || findShortLeg(i.legs) >= 0, r.listFailures(i)
 	isAllowed := len(failures) == 0
 	if next.Status != types.StatusSettled {
-		isAllowed = slices.Contains(failures, next.Status)
+		isAllowed = slices.Contains(failures, next.Status) && (next.Status != types.StatusApprovalRequired || !r.canAwaitApproval(i))
 	}
 	if !i.isAuthorized || !isAllowed {
 		r.fail(AuthorityRule, "reference %q has status %s; authorized is %t, and it fails the checks %v", next.GetReference(), next.Status, i.isAuthorized, failures)
@@ -121,12 +125,13 @@ func (r *closingReplay) checkSettlementOrder(i *instruction, isInSet bool) {
 
 func (r *closingReplay) checkProgress() {
 	var candidates []leg
+	var lacksApproval bool
 	for _, i := range r.open {
 		if i.deadline <= r.block.Time {
 			r.fail(ProgressRule, "reference %q is open at time %d, after its deadline %d", i.legs[0].Transfer.Reference, r.block.Time, i.deadline)
 		}
 		if r.canSettle(i) && i.kind != cycleKind {
-			candidates = append(candidates, i.legs...)
+			candidates, lacksApproval = append(candidates, i.legs...), lacksApproval || r.canAwaitApproval(i)
 		}
 	}
 	if r.setLegs != nil || r.hasOffsettingFailed {
@@ -140,7 +145,7 @@ func (r *closingReplay) checkProgress() {
 			return // The set may exceed a daily threshold.
 		}
 	}
-	if len(candidates) > 0 && findShortLeg(candidates) < 0 {
+	if len(candidates) > 0 && !lacksApproval && findShortLeg(candidates) < 0 {
 		r.fail(ProgressRule, "all %d queued legs fit on their net effect, but stay open", len(candidates))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -44,22 +45,12 @@ func (c *Chain) requestDailyReviews() {
 
 // reviewInstructions ends a closing step. It assumes that the unapproved legs of each firm fit its budget.
 func (c *Chain) reviewInstructions() {
-	var singleKeyLegs []leg
 	for firmID, f := range c.firms {
 		for _, i := range c.open {
 			if !c.isProtocol5 || !f.isReviewDue || i.isAuthorized || i.isUnmatched || i.kind == postedGroupKind || !i.isApprover(types.FirmID(firmID)) {
 				continue
 			}
-			legs, fitsLimits := slices.Clone(singleKeyLegs), c.hasAllKeys(i) && (i.kind != cycleKind || c.countApprovals(i, i.getOwner()) > 0)
-			for _, l := range i.legs {
-				if l.debit != nil && !l.isMandated() && c.countApprovals(i, l.debit.firm) == 1 {
-					legs = append(legs, l)
-					fitsLimits = fitsLimits && !c.isAboveLimit(legs, len(legs)-1)
-				}
-			}
-			if fitsLimits {
-				i.isAuthorized, singleKeyLegs = true, legs
-			}
+			i.isAuthorized = c.hasAllKeys(i) && (i.kind != cycleKind || c.countApprovals(i, i.getOwner()) > 0)
 		}
 		f.isReviewDue = false
 	}
@@ -79,25 +70,47 @@ func getNeed(legs []leg, a *account) *big.Int {
 	return need
 }
 
-// isBehindOlderInstruction reports whether the funded rows of next wait for an older instruction that fits an account which they need.
-// The model does not know at which account one with several is queued, so it then takes the answer from the block.
+// isBehindOlderInstruction reports whether the funded rows of next wait, because an account lacks the funds for them and for the older
+// instructions that fit it. The model does not know at which account one with several is queued. If that matters, the block answers.
 func (c *Chain) isBehindOlderInstruction(next *instruction) bool {
 	if !c.isProtocol5 || slices.ContainsFunc(next.legs, asksForReservation) {
 		return false
 	}
 	for _, l := range next.legs {
-		if getNeed(next.legs, l.debit).Sign() <= 0 {
+		minSum, maxSum, available := getNeed(next.legs, l.debit), getNeed(next.legs, l.debit), l.debit.getAvailable()
+		if minSum.Sign() <= 0 {
 			continue
 		}
 		for _, older := range c.open {
-			if !older.isAuthorized || !slices.ContainsFunc(older.legs, func(other leg) bool { return other.debit == l.debit }) ||
-				getNeed(older.legs, l.debit).Cmp(l.debit.getAvailable()) > 0 {
-				continue
+			if need := getNeed(older.legs, l.debit); older.isAuthorized && need.Sign() > 0 && need.Cmp(available) <= 0 {
+				if maxSum.Add(maxSum, need); len(older.legs) == 1 {
+					minSum.Add(minSum, need)
+				}
 			}
-			if len(older.legs) == 1 || c.peekOutcome().Status != types.StatusSettled {
-				return true
-			}
+		}
+		if minSum.Cmp(available) > 0 || (maxSum.Cmp(available) > 0 && c.peekOutcome().Status != types.StatusSettled) {
+			return true
 		}
 	}
 	return false
+}
+
+// canAwaitApproval reports whether the queued i lacks only second keys, and has an id by which they can approve it.
+func (r *closingReplay) canAwaitApproval(i *instruction) bool {
+	return r.isProtocol5 && i.id != action.GroupID{} &&
+		slices.Equal(r.listFailures(i), []types.Status{types.StatusRevoked, types.StatusApprovalRequired}) &&
+		!slices.ContainsFunc(i.legs, func(l leg) bool { return l.debit != nil && !l.isMandated() && r.countApprovals(i, l.debit.firm) == 0 })
+}
+
+// returnToUnapproved replays the steps of the release that have no outcome, up to the end of next, which may be nil.
+// It requires isWithinBudget.
+func (r *closingReplay) returnToUnapproved(next *instruction) {
+	for r.isProtocol5 && r.setLegs == nil && !r.hasOffsettingFailed {
+		oldest := r.findReleasable()
+		if oldest == nil || oldest == next || !r.canAwaitApproval(oldest) {
+			return
+		}
+		oldest.isAuthorized = false
+		r.Counts[oldest.kind+" returned to the unapproved"]++
+	}
 }
