@@ -129,6 +129,25 @@ func TestCertifiedBlockWithAnInvalidEntryIsSyncedAndReplayedWithAnAlarm(t *testi
 	}
 }
 
+func TestExpiredOffenseThatOnlyAnInvalidEntryClaimsIsNotCommitted(t *testing.T) {
+	const offender = 2
+	parameters := defaults
+	parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 10, 10_000
+	cluster := newTestCluster(t, 4, parameters, offender)
+	doubleVote := cluster.newDoubleVote(2, offender)
+	cluster.uncheckedEvidence = new(cluster.newFalseAccusation(2, 3, offender))
+	cluster.runToHeight(cluster.getTip() + 5)
+	cluster.uncheckedEvidence = nil
+	cluster.runToHeight(300)
+	for range 2 {
+		if len(modelchain.Must(cluster.nodes[0].Evidence.ListCasesNow(0)).Cases) == 0 {
+			t.Fatal("no block has the invalid entry")
+		}
+		expectCase(t, cluster.submitProofs(0, modelchain.Must(cluster.nodes[0].LightClient.NewEvidenceFile(&doubleVote))), types.Equivocation, 2, evidencenet.Expired)
+		cluster.restartAfterKill(0)
+	}
+}
+
 func TestEvidenceWithAContextThatNoBlockCanEncodeIsCommittedWithoutIt(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 3)
 	context, pair := cluster.readCommit(2).Header.Context, cluster.newDoubleVote(2, 3)

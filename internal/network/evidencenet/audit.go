@@ -28,19 +28,20 @@ func (s *Service) listInvalidEntries(list []types.Evidence) []types.Evidence {
 
 func (s *Service) raiseInvalidEntryAlarms(height types.Height, invalidEntries []types.Evidence) {
 	for index := range invalidEntries {
-		if id := newCaseID(&invalidEntries[index]); !s.invalidIDs[id] {
-			s.invalidIDs[id] = true
+		if id := newCaseID(&invalidEntries[index]); !s.committed.invalidIDs[id] {
+			s.committed.invalidIDs[id] = true
 			s.logger.Error("INVALID EVIDENCE ALARM: a quorum committed evidence whose signatures do not verify; before protocol 5 that records a false conviction",
 				"height", height, "id", fmt.Sprintf("%x", id))
 		}
 	}
-	s.metrics.invalidEntries.Set(float64(len(s.invalidIDs)))
+	s.metrics.invalidEntries.Set(float64(len(s.committed.invalidIDs)))
 }
 
 // auditCommittedLog verifies the logged evidence from firstHeight on in the background, one block at a time.
 func (s *Service) auditCommittedLog(firstHeight types.Height) {
 	index, _ := s.committed.findHeight(firstHeight)
 	if index == len(s.committed.blocks) {
+		s.committed.isUnauditedEntryInvalid = nil
 		return
 	}
 	block := s.committed.blocks[index]

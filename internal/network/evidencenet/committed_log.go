@@ -32,6 +32,10 @@ type committedLog struct {
 	blocks     []committedBlock
 	heightByID map[caseID]types.Height
 	entryCount int
+	// invalidIDs holds the entries whose signatures do not verify. They prove no offense. Until the audit after a start has
+	// completed the set, isUnauditedEntryInvalid is not nil, and verifies an entry.
+	invalidIDs              map[caseID]bool
+	isUnauditedEntryInvalid func(*types.Evidence) bool
 	// examinedCount is the number of expired entries that the last removal kept.
 	examinedCount int
 	// coverage has the heights whose evidence was added, and marks those with a record in log or in removed, which shows a later loss.
@@ -53,7 +57,7 @@ type committedBlock struct {
 }
 
 func openCommittedLog(directory *logDirectory, tip types.Height) (*committedLog, error) {
-	l := &committedLog{environment: directory.environment, heightByID: map[caseID]types.Height{}, tip: tip}
+	l := &committedLog{environment: directory.environment, heightByID: map[caseID]types.Height{}, invalidIDs: map[caseID]bool{}, tip: tip}
 	var err error
 	if l.coverage, err = openRangeLog(directory, "coverage"); err != nil {
 		return nil, err
@@ -185,7 +189,7 @@ func (l *committedLog) findEntry(id caseID) (*types.Evidence, error) {
 	return nil, err
 }
 
-// hasOffenses reports whether verdict has an offense, and the entries, with the removed ones, have all of its offenses.
+// hasOffenses reports whether verdict has an offense, and the valid entries, with the removed ones, have all of its offenses.
 func (l *committedLog) hasOffenses(verdict *verify.Verdict) (bool, error) {
 	length := l.config.LightClient.GetAnchor().GetEpochLength()
 	isOffenseHeight := func(height types.Height) bool {
@@ -211,12 +215,20 @@ func (l *committedLog) hasOffenses(verdict *verify.Verdict) (bool, error) {
 				continue
 			}
 			keys := listOffenderKeys(new(l.config.LightClient.DescribeEvidence(&list[index])))
-			if missingKeys = slices.DeleteFunc(missingKeys, func(key crypto.BLSPublicKey) bool { return slices.Contains(keys, key) }); len(missingKeys) == 0 {
+			isNamed := func(key crypto.BLSPublicKey) bool { return slices.Contains(keys, key) }
+			if !slices.ContainsFunc(missingKeys, isNamed) || l.isInvalid(&list[index]) {
+				continue
+			}
+			if missingKeys = slices.DeleteFunc(missingKeys, isNamed); len(missingKeys) == 0 {
 				return true, nil
 			}
 		}
 	}
 	return false, nil
+}
+
+func (l *committedLog) isInvalid(entry *types.Evidence) bool {
+	return l.invalidIDs[newCaseID(entry)] || (l.isUnauditedEntryInvalid != nil && l.isUnauditedEntryInvalid(entry))
 }
 
 // listOffenderKeys returns types.Offense.Validator of each offense of verdict, which is zero for a fork report.
@@ -275,22 +287,27 @@ func scanEvidence(history store.FullHistory, height types.Height) ([]types.Evide
 }
 
 // removeExpired bounds the log against an offender that uses its whole quota. Once the expired entries are
-// many and the majority, it keeps only those of their blocks that hold a fork or first name a key, and the offenses of the others.
+// many and the majority, it keeps only those of their blocks that hold a fork, first name a key or first hold an invalid entry,
+// and the offenses of the others. It waits for the audit.
 func (l *committedLog) removeExpired(firstUnexpiredHeight types.Height) {
 	expiredCount := l.entryCount
 	if index, _ := l.findHeight(firstUnexpiredHeight); index < len(l.blocks) {
 		expiredCount = l.blocks[index].firstNumber
 	}
-	if expiredCount-l.examinedCount < max(minRemovedEntries, l.entryCount/2) {
+	if l.isUnauditedEntryInvalid != nil || expiredCount-l.examinedCount < max(minRemovedEntries, l.entryCount/2) {
 		return
 	}
-	isNamed, unexpiredCount := map[crypto.BLSPublicKey]bool{}, l.entryCount-expiredCount
+	isNamed, isListed, unexpiredCount := map[crypto.BLSPublicKey]bool{}, map[caseID]bool{}, l.entryCount-expiredCount
 	l.rewrite(func(height types.Height, list []types.Evidence) (isKept bool) {
 		if height >= firstUnexpiredHeight {
 			return true
 		}
 		var verdicts []*verify.Verdict
 		for index := range list {
+			if id := newCaseID(&list[index]); l.invalidIDs[id] {
+				isKept, isListed[id] = isKept || !isListed[id], true
+				continue
+			}
 			verdict := l.config.LightClient.DescribeEvidence(&list[index])
 			// Without a fork, a verdict has no culprit only if the light client lacks its validator set.
 			isKept, verdicts = isKept || verdict.IsFork || len(verdict.Culprits) == 0, append(verdicts, &verdict)

@@ -109,6 +109,19 @@ func TestExactlyTheRemovedOffensesAreCommittedAfterARestart(t *testing.T) {
 	}
 }
 
+func TestInvalidEntryHasNoOffenseAfterItsRemovalAndDisplacesNoProof(t *testing.T) {
+	f := newRemovalFixture(t)
+	log, invalid, valid := f.createLog(crashfs.New()), f.newEquivocation(5, 1), f.newEquivocation(7, 1)
+	log.invalidIDs[newCaseID(&invalid)] = true
+	for offset, entry := range []types.Evidence{invalid, invalid, valid} {
+		log.add(removalTip+1+types.Height(offset), []types.Evidence{entry})
+	}
+	log.removeExpired(removalTip + 4)
+	if _, isKept := log.findHeight(removalTip + 3); !isKept || len(log.blocks) != 3 || f.isCommitted(log, invalid) {
+		t.Errorf("of %d blocks the valid entry is kept: %t, expected it in 3 blocks and no offense of the invalid entry", len(log.blocks), isKept)
+	}
+}
+
 func TestBlocksOfLostRemovedOffensesAreReadAgain(t *testing.T) {
 	f := newRemovalFixture(t)
 	for _, isDeleted := range []bool{false, true} {

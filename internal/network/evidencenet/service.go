@@ -70,23 +70,21 @@ type Service struct {
 	round       types.Round
 
 	// The remaining fields belong to the loop.
-	detector    *evidence.Detector
-	statements  *statementLog
-	pending     *pendingLog
-	committed   *committedLog
-	forks       *forkStore
-	deferred    *deferredStore
-	scheduler   *scheduler
-	votes       *voteChecker
-	forwarder   *forwarder
-	submissions *submissionTable
-	gossip      gossipState
-	resync      resyncState
-	redundant   redundantOffenses
-	preview     receivedPreview
-	flushTimer  timer
-	// invalidIDs holds the committed entries whose signatures do not verify.
-	invalidIDs   map[caseID]bool
+	detector     *evidence.Detector
+	statements   *statementLog
+	pending      *pendingLog
+	committed    *committedLog
+	forks        *forkStore
+	deferred     *deferredStore
+	scheduler    *scheduler
+	votes        *voteChecker
+	forwarder    *forwarder
+	submissions  *submissionTable
+	gossip       gossipState
+	resync       resyncState
+	redundant    redundantOffenses
+	preview      receivedPreview
+	flushTimer   timer
 	history      historyState
 	revisitTimer timer
 	// lastFixedHeight is the last height whose validator set was known when followChain last ran.
@@ -104,7 +102,7 @@ func New(config Config) (*Service, error) {
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
 	}}
 	service.verifiedStatements, _ = lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
-	service.scheduler, service.invalidIDs = newScheduler(service.environment, service.runScheduler), map[caseID]bool{}
+	service.scheduler = newScheduler(service.environment, service.runScheduler)
 	content, err := service.openFiles()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
@@ -116,6 +114,7 @@ func New(config Config) (*Service, error) {
 	service.submissions = &submissionTable{
 		environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission, budgets: newCallerBudgets(),
 	}
+	service.committed.isUnauditedEntryInvalid = service.isInvalidEntry
 	section := service.getSection()
 	service.restorePending(section, content)
 	service.updateGauges()
