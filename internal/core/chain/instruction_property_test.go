@@ -139,6 +139,9 @@ func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 			"transfer:settled", "transfer:expired", "transfer:withdrawn", "transfer:superseded", "transfer:revoked", "transfer:approval_required",
 			"reference:settled", "reference:expired", "debit:settled",
 		} {
+			if protocol >= types.Protocol5 && end == "transfer:approval_required" {
+				continue // Such an instruction awaits a second key.
+			}
 			if endCounts[end] == 0 && !testing.Short() {
 				t.Errorf("no instruction has ended as %s; the counts are %v", end, endCounts)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -79,6 +80,23 @@ func TestRestoredKeyRevivesNoApproval(t *testing.T) {
 		setRoles(types.RoleApprove) // The key stays able to approve.
 		c.expectOutcomes(selectExpected("funds:settled | before:settled", "funds:settled | before:revoked after:settled"), c.signFunding(0))
 	})
+}
+
+func TestKeyThatIsRestoredBeforeTheUpgradeRevivesNoApproval(t *testing.T) {
+	c, signer := newChainOfProtocol(t, types.Protocol4), chaintest.Signer{KeyNumber: 100}
+	setRoles := func(roles types.Roles) {
+		c.commit(c.signAction(getSigner(0), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, roles)}}))
+	}
+	setRoles(types.RoleSubmit)
+	c.expectOutcomes("row:waiting", c.SignBody(c.newBody(types.TransferBatch, []types.Transfer{newWaitingRow(0, 1, 150, "row")}), signer))
+	setRoles(0)
+	setRoles(types.RoleSubmit)
+	c.UpgradeToProtocol5(c.state)
+	var violation error
+	if outcomes := describeOutcomes(c.commit(c.signFunding(0))); outcomes != "funds:settled | row:revoked" {
+		violation = fmt.Errorf("the outcomes are %q, expected the row to end as revoked", outcomes)
+	}
+	knownissue.ExpectFailure(t, "key-restored-before-upgrade-revives-approvals", violation)
 }
 
 func TestRestoredKeyApprovesALegacyGroupAgain(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -90,4 +91,28 @@ func TestReplayCorrectsAnExpiredPostThatIsListedAsALegacyGroup(t *testing.T) {
 	if err := errors.Join(err, replay.Finish()); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestPeerCannotListAnExpiredPostAsALegacyGroupOnAnUpgradedChain(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3})
+	state := fixture.NewState()
+	fixture.UpgradeToProtocol4(state)
+	post := &action.PostGroup{Deadline: state.GetView().Context.ParentTime + 5000, Rows: []action.GroupRow{
+		{Debit: 0, Credit: 1, Amount: 1, Asset: chaintest.USD}, {Debit: 1, Credit: 0, Amount: 2, Asset: chaintest.USD},
+	}}
+	result := chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], state.GetView().GetHeight()-1, "post", post))
+	for range 4 {
+		result = chaintest.CommitBatches(state)
+	}
+	if _, count := result.Results.GetClosingRange(); count != len(post.Rows) {
+		t.Fatalf("the closing step has %d outcomes, expected the %d rows of the expired post", count, len(post.Rows))
+	}
+	honest := result.Results.Encode()
+	served := chaintest.Must(ledger.DecodeResults(result.Block, honest)).EncodeWithClosingIndex(len(post.Rows))
+	var violation error
+	if decoded, err := ledger.DecodePeerResults(fixture.Genesis, result.Block, served); err == nil &&
+		decoded.GetRoot() == result.Results.GetRoot() && !bytes.Equal(decoded.Encode(), honest) {
+		violation = errors.New("results with another division have the certified root, and would be stored")
+	}
+	knownissue.ExpectFailure(t, "peer-mislabels-expired-post", violation)
 }
