@@ -15,7 +15,8 @@ and nothing outside execution keeps a quorum from convicting an honest validator
 | [Regrouped results hide feed entries](bugs/regrouped-results-hide-feed-entries.md) | The root covers the division |
 | [A raised threshold leaves a row unapproved](bugs/raised-threshold-leaves-row-unapproved.md) | The closing step examines such rows again |
 | [Trade ids with strokes never match](bugs/stroke-lookalike-trade-never-matches.md) | Sides match by either folded form |
-| [A new row overtakes funded rows](bugs/new-row-overtakes-funded-rows.md) | It joins the queue |
+| [A new row overtakes funded rows](bugs/new-row-overtakes-funded-rows.md) | It joins the queue, [if they need its funds](bugs/funded-rows-stay-queued-and-expire.md) |
+| [A queued row fails above its threshold](bugs/queued-row-fails-instead-of-awaiting-approval.md) | It awaits a second key |
 | [A previewed cancellation reveals trades](bugs/cancel-preview-reveals-trades.md) | `not_found` for a firm that is no party |
 | [A house's cycles use a member's share](bugs/house-cycles-use-member-share.md) | A cycle is queued under its house |
 
@@ -82,6 +83,6 @@ The slices cost 2 to 4% more at most. The finish varied more between runs than b
 
 - Not measured: the upgrade with 200 validators, and a replay of blocks that are full of evidence, which now verifies it.
 - Not tested with real processes: a power loss at the stop. `TestChainMovesToProtocol5AcrossAPowerCutAtAnyTime` and the simulator's random faults cover it, and the check kills the quorum right after the stop.
-- On a chain that started before protocol 4, in a block of that protocol without batches, a peer can still [list an expired post as an expired group](bugs/regrouped-results-hide-feed-entries.md).
-- Before the stop, nothing keeps a restored key from reviving its approvals.
+- On a chain that started before protocol 4, in a block of that protocol without batches, a peer can still [list an expired post as an expired group](bugs/regrouped-results-hide-feed-entries.md): `peer-mislabels-expired-post`.
+- Before the stop, nothing keeps a restored key from reviving its approvals: `key-restored-before-upgrade-revives-approvals`. Both have a test that is expected to fail.
 - The rules in the second table that say "Yes". Rules may be added to protocol 5 until it is released; each needs its branch in the ledger model.

@@ -6,7 +6,8 @@
 
 **Cause.** A row with `wait` looked only at the balance, and older rows are released at the end of a block, within a budget.
 
-**Fix.** From protocol 5 on, such a row waits if an instruction that is queued at one of its debit accounts fits that account. The closing step then settles them by age, often in the same block.
+**Fix.** From protocol 5 on, such a row waits if it would take funds from instructions that are queued at one of its debit accounts and fit it.
+The first version made it wait behind any that fitted, which [kept funded rows in the queue](funded-rows-stay-queued-and-expire.md). The closing step then settles them by age, often in the same block.
 
 **Other attempts and limits.** A row without `wait`, or with `reserve`, still takes what is available. An instruction with several debit accounts is queued at one that was short, and holds back rows only there.
 Holding them back at all of its accounts would let a counterparty's unfunded trade force every row of a firm through the queue.
