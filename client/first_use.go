@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,7 +38,8 @@ func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers [
 	return c.fetchRowResults(ctx, f, rows)
 }
 
-// GetTransfersAt is GetTransferAt for many positions to which the firm is party. A result that no node proved has StatusUnknown.
+// GetTransfersAt is GetTransferAt for many positions to which the firm is party. It asks each node once, and a node refuses
+// a whole request for one position that the key may not read. A result that no node proved has StatusUnknown.
 func (c *Client) GetTransfersAt(ctx context.Context, firmName string, positions []types.Position) ([]Result, error) {
 	f, err := c.getKeyedFirm(firmName)
 	if err != nil {
@@ -46,7 +49,26 @@ func (c *Client) GetTransfersAt(ctx context.Context, firmName string, positions 
 	for index, position := range positions {
 		rows[index] = &row{firm: f, firstUse: position, isPositionOnly: true}
 	}
-	return c.fetchRowResults(ctx, f, rows)
+	slices.SortFunc(rows, func(a, b *row) int { return a.firstUse.Compare(b.firstUse) })
+	resultsByPosition := make(map[types.Position]Result, len(rows))
+	for requestRows := range splitReceiptRequests(rows, func(r *row) types.Height { return r.firstUse.Height }) {
+		callCtx, cancel := c.newCallContext(ctx)
+		results, err := c.newReceiptRequest(f, requestRows).runPass(callCtx, c.pool)
+		if cancel(); err != nil {
+			results = slices.Repeat([]Result{{Status: StatusUnknown, Err: err}}, len(requestRows))
+		}
+		for index, r := range requestRows {
+			resultsByPosition[r.firstUse] = results[index]
+		}
+		if errors.Is(err, ErrTimeout) || ctx.Err() != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	results := make([]Result, len(positions))
+	for index, position := range positions {
+		results[index] = resultsByPosition[position]
+	}
+	return results, nil
 }
 
 func (c *Client) getKeyedFirm(name string) (*firm, error) {
@@ -81,15 +103,15 @@ func getLookupQuery(transfer *types.Transfer) types.ReferenceQuery {
 	return transfer.GetReferenceQuery()
 }
 
-// FindFirstAction returns the action with which the firm has used exactly reference, or nil.
-func (c *Client) FindFirstAction(ctx context.Context, firmName, reference string) (action.Action, error) {
+// FindFirstAction returns the action with which the firm has used exactly reference and the time of its block, or nil.
+func (c *Client) FindFirstAction(ctx context.Context, firmName, reference string) (action.Action, types.Time, error) {
 	uses, err := c.FindFirstUses(ctx, firmName, []types.Transfer{{Reference: reference}})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	first := uses[0].GetOutcome()
 	if first == nil || first.Action == nil || first.GetReference() != reference {
-		return nil, uses[0].Err
+		return nil, 0, uses[0].Err
 	}
 	message := &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{convertPosition(uses[0].getPosition())}, IsCompact: true, IncludePayloads: true}
 	payload, err := RunAuthorizedRead(ctx, c, historyReadTime, message,
@@ -101,8 +123,8 @@ func (c *Client) FindFirstAction(ctx context.Context, firmName, reference string
 			return findPayload(&uses[0], response)
 		})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	value, _ := action.Decode(payload) // A payload that does not decode is no action.
-	return value, nil
+	return value, uses[0].outcomes.Confirmation.NextContext.ParentTime, nil
 }

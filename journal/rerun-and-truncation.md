@@ -18,7 +18,7 @@ A short list of status words overrides that, so `INV-1 paid 10/01` is found. An 
 The first version took `INV-1 fee` for `1 fee`, that for a date, and refused it because `1-2` had paid. A word that is attached to a number now belongs to it.
 
 - An original that failed, expired or was cancelled refuses nothing, because a new reference is the documented retry.
-- An original that is in the same file refuses nothing. Otherwise a crash between the two rows would block the rerun.
+- An original that is in the same file, with the same accounts and amount, refuses nothing. Otherwise a crash between the two rows would block the rerun.
 - There is no flag to override the refusal. The reference is unused, so the desk can choose another.
 - Not found: a note that was removed, a note with a digit and no known status word, and an edit inside the reference. Trade files are not checked, because a trade id settles once, and a changed one needs the counterparty too.
 

@@ -2,6 +2,7 @@ package lookalike
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -13,33 +14,57 @@ var (
 	groupedNumberPattern = regexp.MustCompile(`^(-?\d{1,3}(?:(?:,\d{2,3})*,\d{3}|(?:\.\d{3})+|(?:['’]\d{3})+|(?:\pZ\d{3})+))([.,]\d+)?$`)
 	// zeroFractionPattern matches a number with a currency or percent sign, in which folding keeps the zeros.
 	zeroFractionPattern = regexp.MustCompile(`^(\p{Sc}? ?\d+)[.,]0+( ?[%\p{Sc}]?)$`)
-	clockPattern        = regexp.MustCompile(`^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?):(\d\d)(:\d\d)?(?: ?([AaPp])[Mm])?$`)
+	clockPattern        = regexp.MustCompile(`^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?):(\d\d)(?:(:\d\d)(?:[.,]0+)?)?(?: ?([AaPp])[Mm])?(?:Z| UTC| ?[+-]\d\d:?\d\d)?$`)
+	// serialPattern matches a spreadsheet's number of days, which is less than 1 for a time without a date.
+	serialPattern = regexp.MustCompile(`^(?:0|[345]\d{4})(?:[.,]\d+)?$`)
+	// namedDatePattern matches a day and a word in either order, and an optional year.
+	namedDatePattern = regexp.MustCompile(`^(?:(\d\d?)[-/. ]+(\pL+)\.?|(\pL+)[-/. ]+(\d\d?))(?:[-/., ]+(\d\d|\d{4}))?$`)
 	// dayMonthPattern and monthYearPattern take any word for a month, because no list has the names of every locale.
 	dayMonthPattern  = regexp.MustCompile(`^(\d\d?)(?:[-/]|\. ?)(\pL[\p{Ll}\p{Lo}\pM]{2,9}|[IVX]{1,4})\.?(?:[-/. ] ?(\d\d|\d{4}))?$`)
-	monthYearPattern = regexp.MustCompile(`^(?:\pL[\p{Ll}\p{Lo}\pM]{2,9}\.[- ]?|\pL*[^\x00-\x7f]\pL*[-/ ])(\d\d)$`)
+	monthYearPattern = regexp.MustCompile(`^(\pL[\p{Ll}\p{Lo}\pM]{2,9}\.[- ]?|\pL*[^\x00-\x7f]\pL*[-/ ])(\d\d)$`)
 )
 
+// splitMonthYear returns the word and the digits of a text that may be a month of any locale and a year or day.
+func splitMonthYear(text string) (word, digits string) {
+	// The pattern is slow, and most references start with a letter.
+	if len(text) <= maxDateLength && strings.ContainsFunc(text, func(character rune) bool { return character == '.' || character > unicode.MaxASCII }) {
+		if parts := monthYearPattern.FindStringSubmatch(text); parts != nil {
+			return parts[1], parts[2]
+		}
+	}
+	return "", ""
+}
+
 // appendUnconvertedTexts appends the texts that a spreadsheet reads as a number, a time or a date, and saves as text.
-func appendUnconvertedTexts(texts []string, text string) []string {
+func (f OriginalFinder) appendUnconvertedTexts(texts []string, text string) []string {
 	switch firstOther := strings.IndexFunc(text, isNotDigit); {
 	case firstOther < 0:
-		return appendGroupedNumbers(texts, text)
-	case len(text) > maxDateLength || firstOther > len(firstSpreadsheetYear):
+		return appendSerialSpellings(appendGroupedNumbers(texts, text), text)
+	case len(text) > maxDateLength:
 		return texts
+	case firstOther > len(firstSpreadsheetYear):
+		return appendSerialSpellings(texts, text)
 	case firstOther == 0 && unicode.IsLetter([]rune(text)[0]):
-		// The pattern is slow, and most references start with a letter.
-		if strings.ContainsFunc(text, func(character rune) bool { return character == '.' || character > unicode.MaxASCII }) {
-			if parts := monthYearPattern.FindStringSubmatch(text); parts != nil {
-				for month := 1; month <= 12; month++ {
-					texts = appendMonthSpellings(appendDaySpellings(texts, parseDigits(parts[1]), month, ""), month, "20"+parts[1])
-				}
+		if nameLength := strings.IndexAny(text, "-/. "); nameLength > 0 && findMonth(text[:nameLength]) != 0 {
+			texts = appendNamedDateSpellings(texts, text)
+		}
+		if f.hasNames {
+			return texts
+		}
+		if word, digits := splitMonthYear(text); word != "" {
+			for month := 1; month <= 12; month++ {
+				texts = appendMonthSpellings(appendDaySpellings(texts, parseDigits(digits), month, ""), month, "20"+digits)
 			}
 		}
 		return texts
 	}
-	if parts := groupedNumberPattern.FindStringSubmatch(text); parts != nil {
+	texts = appendNamedDateSpellings(appendSerialSpellings(texts, text), text)
+	// A number has different separators for its groups and its fraction.
+	if parts := groupedNumberPattern.FindStringSubmatch(text); parts != nil && (parts[2] == "" || !strings.Contains(parts[1], parts[2][:1])) {
 		digits := strings.Join(strings.FieldsFunc(parts[1], func(character rune) bool { return character != '-' && isNotDigit(character) }), "")
-		texts = append(texts, digits+parts[2], parts[1])
+		if texts = append(texts, digits+parts[2]); strings.Trim(parts[2], ".,0") == "" {
+			texts = append(texts, parts[1])
+		}
 	}
 	if parts := zeroFractionPattern.FindStringSubmatch(text); parts != nil {
 		texts = append(texts, parts[1]+parts[2])
@@ -53,6 +78,49 @@ func appendUnconvertedTexts(texts []string, text string) []string {
 		}
 	}
 	return appendDateSpellings(texts, text)
+}
+
+// appendNamedDateSpellings appends nothing unless text is a day and a known month, with an optional year.
+func appendNamedDateSpellings(texts []string, text string) []string {
+	parts := namedDatePattern.FindStringSubmatch(text)
+	if parts == nil {
+		return texts
+	}
+	day, month, year := parts[1]+parts[4], findMonth(parts[2]+parts[3]), parts[5]
+	if month == 0 {
+		return texts
+	}
+	// The spreadsheet adds the current year to an original without one.
+	texts = appendDaySpellings(texts, parseDigits(day), month, "")
+	if year != "" {
+		year = "20" + year[len(year)-2:]
+		return append(appendDaySpellings(texts, parseDigits(day), month, year), fmt.Sprintf("%s-%02d-%02d", year, month, parseDigits(day)))
+	}
+	if len(parts[4]) == 2 {
+		texts = appendMonthSpellings(texts, month, "20"+parts[4])
+	}
+	return texts
+}
+
+// appendSerialSpellings appends nothing unless text is a time, or a date from 1982 to 2064, as a spreadsheet's number of days.
+// A date that is over a year from now gets only its ISO 8601 form, so that a numbered series costs few lookups.
+func appendSerialSpellings(texts []string, text string) []string {
+	const day, year = 24 * time.Hour, 366 * 24 * time.Hour
+	if (len(text) != len("46461") && !strings.ContainsAny(text, ".,")) || !serialPattern.MatchString(text) {
+		return texts
+	}
+	dayCount, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64) // The pattern has matched a number.
+	value := time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC).Add(time.Duration(math.Round(dayCount*day.Seconds())) * time.Second)
+	switch date, seconds := value.Format(time.DateOnly), value.Format(":05"); {
+	case dayCount < 1:
+		return appendClockSpellings(texts, "", value.Hour(), value.Minute(), seconds, "")
+	case dayCount != math.Trunc(dayCount):
+		return appendClockSpellings(texts, date, value.Hour(), value.Minute(), seconds, "")
+	case time.Since(value).Abs() > year:
+		return append(texts, date)
+	default:
+		return appendDateSpellings(append(texts, date), date)
+	}
 }
 
 func parseDigits(digits string) int {

@@ -45,21 +45,7 @@ var (
 	// the two are also the UTF-8 of one character, but of a script that does not continue a Latin word.
 	accentedWordEndPattern = regexp.MustCompile(`([A-Z][Æ-Þ]|[A-Za-z]ß)[’‘“”«»–—…•·®™\x{a0}]`)
 
-	// monthNames has the abbreviations of English, German, French, Spanish, Portuguese, Italian, Dutch, the
-	// Scandinavian languages, Polish and Russian, with one line for each month.
-	monthNames = strings.Fields(`
-		jan janv ene gen sty янв
-		feb févr fev lut фев
-		mar mrz mär mars mrt мар
-		apr avr abr kwi апр
-		may mai mag mei maj май
-		jun juin giu cze июн
-		jul juil lug lip июл
-		aug août ago sie авг
-		sep sept set wrz сен
-		oct okt out ott paź окт
-		nov lis ноя
-		dec dez déc dic des gru дек`)
+	monthNames = strings.Fields(monthAbbreviationTable)
 	// fullMonthNames has those of English, German and French that monthNames lacks.
 	fullMonthNames = strings.Fields(`january february march april june july august september october november december
 		januar februar märz juni juli oktober dezember janvier février avril juillet septembre octobre novembre décembre`)

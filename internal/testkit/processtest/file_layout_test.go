@@ -40,6 +40,14 @@ func TestExportIsPaidByItsDeclaredLayout(t *testing.T) {
 	submitFile(0, "--column reference=Beleg --column debit_account=Soll --column credit_account=Haben --column amount=Betrag --column asset=Währung "+
 		"--ignore-column UETR --decimal-separator comma --comment-prefix // --literal-marker # --empty-group - --no-final-line-end --fixed-cell-count")
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "998747.00")
+
+	// Only the declaration lets a file end in an informational cell.
+	path = writeTemporaryFile(t, "export.csv", "Beleg;Soll;Haben;Betrag;Währung;end_to_end_id\nA-4;101;102;4;USD;E-4")
+	const columns = "--column reference=Beleg --column debit_account=Soll --column credit_account=Haben --column amount=Betrag --column asset=Währung"
+	expectText(t, submitFile(2, columns), "may be truncated", "--no-final-line-end")
+	submitFile(0, "--layout erp")
+	submitFile(0, columns+" --no-final-line-end")
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "998743.00")
 }
 
 func TestStatementShowsItsPeriodAndRefusesAnEmptyOne(t *testing.T) {

@@ -48,6 +48,38 @@ func TestChangedReferenceOfAPaymentIsRefused(t *testing.T) {
 	expectText(t, c.submitRows(1, "", formatRow(5000000, "BIG-1 again")), "insufficient_funds")
 }
 
+func TestOnlyTheEarlierPaymentItselfExemptsAMarkedRow(t *testing.T) {
+	c := startConsortium(t)
+	c.submitRows(0, "", "101,201,5,USD,INV-1", "301,201,7,USD,INV-1")
+	for _, otherRow := range []string{"301,201,7,USD,INV-1", "101,202,5,USD,INV-1"} {
+		expectText(t, c.submitRows(2, "", "101,201,5,USD,PAID INV-1", otherRow), `has made of "INV-1"`)
+	}
+	expectBalance(t, c.Directory, "201", "1000012.00")
+}
+
+func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v003") // Every acknowledgement now needs both founders.
+	c.runOnline(0, "account set-default 201 --firm firm01")
+	c.submitRows(0, "", "101,301,1,USD,INV-1", "101,301,2,USD,12345", "101,default,3,USD,000777,firm01")
+	c.runOnline(0, "account set-default 202 --firm firm01")
+	height := c.getHeight()
+	c.stopNodes("v000", "v001", "v002")
+	genesisPath, _ := c.foundSuccessor("--height " + height)
+	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
+	submitRows := func(expectedExitCode int, rows string) string {
+		path := writeTemporaryFile(t, "payments.csv", "debit_account,credit_account,amount,asset,reference,credit_firm\n"+rows+"\n")
+		return runCommand(t, expectedExitCode, "transfer submit %s --config %s", path, configPath)
+	}
+	for row, original := range map[string]string{
+		"101,301,1,USD,PAID INV-1": "INV-1", `101,301,2,USD,"12,345"`: "12345", "101,default,3,USD,777,firm01": "000777", "101,default,3,USD,#000777,firm01": "000777",
+	} {
+		expectText(t, submitRows(2, row), fmt.Sprintf("has made of %q", original), "of an earlier chain")
+	}
+	submitRows(0, "101,301,10,USD,PAID INV-1\n101,301,2,USD,12346\n101,default,3,USD,778,firm01\n101,202,20,USD,777")
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999959.00")
+}
+
 func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	t.Parallel()
 	options := devnettest.NewInitOptions(t, 4)
@@ -104,6 +136,8 @@ func TestRerunWithADurationReturnsTheFirstResult(t *testing.T) {
 	groupID := findText(t, `Group: +(\w+)`, c.runOnline(0, post))
 	expectText(t, c.runOnline(0, post), "by an earlier run", groupID)
 	expectText(t, c.runOnline(0, grant, "100", "24h"), "by an earlier run")
+	expectText(t, c.runOnline(1, grant, "100", "1h"), "refused")
+	expectText(t, c.runOnline(1, grant, "100", "25h"), "refused")
 	expectText(t, c.runOnline(1, grant, "200", "24h"), "refused")
 	expectText(t, c.runOnline(1, grant, "100", "2099-01-01T00:00Z"), "refused")
 	expectBalance(t, c.Directory, "201", "1000009.00")
@@ -125,6 +159,18 @@ func TestBothSidesOfATradeGetTheReceiptOfEachLeg(t *testing.T) {
 			expectText(t, runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), row["receipt"]), side[index+1])
 		}
 	}
+}
+
+func TestSettledTradeSucceedsWithALegThatTheKeyMayNotRead(t *testing.T) {
+	c := startConsortium(t)
+	const text = "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\nR,FX-1,%[1]s,101,102,1,USD\nR,FX-1,%[1]s,101,201,5,USD\n\n"
+	c.runOnline(3, "trade post %s --firm firm00 --deadline 1h", writeTemporaryFile(t, "first.csv", fmt.Sprintf(text, "firm01")))
+	resultsPath, configPath := filepath.Join(t.TempDir(), "results.csv"), c.writeFirmConfig("firm01", c.getGenesisPath(), c.Nodes)
+	runCommand(t, 0, "trade post %s --deadline 1h --timeout 10s --receipts %s --out %s --config %s",
+		writeTemporaryFile(t, "second.csv", fmt.Sprintf(text, "firm00")), t.TempDir(), resultsPath, configPath)
+	rows := readRows(t, resultsPath)
+	runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), rows[0]["receipt"])
+	expectText(t, runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), rows[1]["receipt"]), "5.00 USD")
 }
 
 func TestOutageIsNoFaultOfAFile(t *testing.T) {

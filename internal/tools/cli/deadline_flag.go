@@ -11,11 +11,14 @@ import (
 
 const deadlineHelp = "a `TIME` with a time zone, such as 2030-01-31T16:00:00Z, or a duration from now, such as 2h"
 
+// The block of an action has a time from maxClockDifference before the start of its command to maxExecutionDelay after it.
+const maxClockDifference, maxExecutionDelay = 2 * time.Minute, 10 * time.Minute
+
 // deadlineFlag is a pflag.Value for a time or a duration from now. It is 0 until it is set.
 type deadlineFlag struct {
 	types.Time
-	// isDuration says that the user has stated no time, so that a rerun has another.
-	isDuration bool
+	// duration is positive if the user has stated no time, so that a rerun has another.
+	duration time.Duration
 }
 
 func (f *deadlineFlag) Type() string { return "TIME" }
@@ -28,24 +31,26 @@ func (f *deadlineFlag) String() string {
 }
 
 func (f *deadlineFlag) Set(text string) (err error) {
-	_, durationErr := time.ParseDuration(text)
+	f.duration, _ = time.ParseDuration(text) // It is 0 for a time.
 	f.Time, err = parseDeadline(text)
-	f.isDuration = durationErr == nil
 	return err
 }
 
-// restoreFirstTime replaces a duration by the time that it gave in the first run with the reference of r.
+// restoreFirstTime replaces a duration by the time that it gave in the first run with the reference of r, unless that run had another duration.
 // The time is part of the content of a posted group and a mandate.
 func restoreFirstTime[A action.Action](f *deadlineFlag, r *actionRun, getTime func(A) types.Time) error {
-	if !f.isDuration || !r.command.Flags().Changed("reference") {
+	if f.duration == 0 || !r.command.Flags().Changed("reference") {
 		return nil
 	}
-	first, err := r.client.FindFirstAction(r.command.Context(), r.key.Firm, r.reference)
+	first, blockTime, err := r.client.FindFirstAction(r.command.Context(), r.key.Firm, r.reference)
 	if err != nil {
 		return &exitError{exitFailure, newNotSubmittedError(err)}
 	}
 	if value, isSameKind := first.(A); isSameKind {
-		f.Time = getTime(value)
+		delay := blockTime.ToTime().Sub(getTime(value).ToTime().Add(-f.duration))
+		if delay >= -maxClockDifference && delay <= maxExecutionDelay {
+			f.Time = getTime(value)
+		}
 	}
 	return nil
 }

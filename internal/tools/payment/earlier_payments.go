@@ -27,8 +27,11 @@ const (
 type historyCheck struct {
 	file   *File
 	client *client.Client
+	finder lookalike.OriginalFinder
+	// listPayments returns the getPaymentKey of each row. The rows must have their final accounts.
+	listPayments func() map[types.ReferenceQuery]bool
 	// listReferences returns the references of the file.
-	listReferences func() map[string]bool
+	listReferences func() map[firmReference]bool
 
 	// mutex guards refusals, which is by line, and the lookupErrors of the file.
 	mutex    sync.Mutex
@@ -37,26 +40,52 @@ type historyCheck struct {
 	restoredOwners map[types.AccountID]string
 }
 
+type firmReference struct{ firm, reference string }
+
+// checkStep compares rows, which firm signs.
+type checkStep func(ctx context.Context, firm string, rows []*tablefile.TransferRow) error
+
+// getPaymentKey is equal for two transfers with lookalike references and the same accounts and amount.
+func getPaymentKey(transfer *types.Transfer) types.ReferenceQuery {
+	return types.ReferenceQuery{Reference: lookalike.Fold(transfer.Reference), Terms: transfer.GetTerms()}
+}
+
 // CompareWithHistory follows FindOwners. It gives each row that was executed the accounts of that time. It returns the
 // refusal of the file if an unused reference has a name that is not known or fields that the chain lacks, or is an earlier payment's with a marker or in
 // a spreadsheet's format. err means that the ledger did not answer.
 func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusal, err error) {
 	check := &historyCheck{file: f, client: c, refusals: map[int]error{}, restoredOwners: map[types.AccountID]string{}}
-	check.listReferences = sync.OnceValue(func() map[string]bool {
-		references := make(map[string]bool, len(f.Rows))
+	check.listPayments = sync.OnceValue(func() map[types.ReferenceQuery]bool {
+		payments := make(map[types.ReferenceQuery]bool, len(f.Rows))
 		for index := range f.Rows {
-			references[f.Rows[index].Reference] = true
+			payments[getPaymentKey(&f.Rows[index].Transfer)] = true
+		}
+		return payments
+	})
+	check.listReferences = sync.OnceValue(func() map[firmReference]bool {
+		references := make(map[firmReference]bool, len(f.Rows))
+		for index := range f.Rows {
+			references[firmReference{f.getSigner(f.Rows[index].Debit), f.Rows[index].Reference}] = true
 		}
 		return references
 	})
+	check.finder = lookalike.NewOriginalFinder(func(yield func(string) bool) {
+		for index := range f.Rows {
+			if !yield(f.Rows[index].Reference) {
+				return
+			}
+		}
+	})
 	f.lookupErrors = map[string]error{}
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(maxConcurrentLookups)
-	for rows := range slices.Chunk(f.Rows, lookupRowCount) {
-		lookups.Go(func() error { return check.compareRows(ctx, rows) })
-	}
-	if err := lookups.Wait(); err != nil {
-		return nil, fmt.Errorf("look up earlier payments: %w", err)
+	for _, steps := range [][]checkStep{{check.restoreAccounts, check.checkOptionalFields}, {check.checkOriginals}} {
+		lookups, lookupCtx := errgroup.WithContext(ctx)
+		lookups.SetLimit(maxConcurrentLookups)
+		for rows := range slices.Chunk(f.Rows, lookupRowCount) {
+			lookups.Go(func() error { return check.compareRows(lookupCtx, rows, steps) })
+		}
+		if err := lookups.Wait(); err != nil {
+			return nil, fmt.Errorf("look up earlier payments: %w", err)
+		}
 	}
 	maps.Copy(f.owners, check.restoredOwners)
 	var errs []error
@@ -81,7 +110,7 @@ func (h *historyCheck) recordErrors(row *tablefile.TransferRow, refusal, lookupE
 	}
 }
 
-func (h *historyCheck) compareRows(ctx context.Context, rows []tablefile.TransferRow) error {
+func (h *historyCheck) compareRows(ctx context.Context, rows []tablefile.TransferRow, steps []checkStep) error {
 	f, rowsByFirm := h.file, map[string][]*tablefile.TransferRow{}
 	for index := range rows {
 		row := &rows[index]
@@ -96,14 +125,10 @@ func (h *historyCheck) compareRows(ctx context.Context, rows []tablefile.Transfe
 		}
 	}
 	for firm, firmRows := range rowsByFirm {
-		if err := h.restoreAccounts(ctx, firm, firmRows); err != nil {
-			return err
-		}
-		if err := h.checkOptionalFields(ctx, firm, firmRows); err != nil {
-			return err
-		}
-		if err := h.checkOriginals(ctx, firm, firmRows); err != nil {
-			return err
+		for _, step := range steps {
+			if err := step(ctx, firm, firmRows); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -128,63 +153,6 @@ func (h *historyCheck) restoreAccounts(ctx context.Context, firm string, rows []
 		row.Debit, row.Credit = payments[index].Debit, payments[index].Credit
 	}
 	return nil
-}
-
-// checkOriginals looks up the possible originals of the references of rows. No spreadsheet has saved a message.
-func (h *historyCheck) checkOriginals(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
-	var queries []types.Transfer
-	var queryRows []*tablefile.TransferRow
-	for index := 0; index < len(rows) && h.file.messageDefinition == ""; index++ {
-		for _, original := range lookalike.ListOriginals(rows[index].Reference) {
-			if types.ValidateReference(original) == nil {
-				query := new(h.file.newPayment(rows[index])).GetQuery()
-				query.Reference = original
-				queries, queryRows = append(queries, query), append(queryRows, rows[index])
-			}
-		}
-		if len(queries) >= lookupRowCount || index == len(rows)-1 {
-			if err := h.checkQueries(ctx, firm, queries, queryRows); err != nil {
-				return err
-			}
-			queries, queryRows = nil, nil
-		}
-	}
-	return nil
-}
-
-// checkQueries refuses each of rows whose reference is unused, if its query finds the same payment, which has settled
-// or still may. After a failure, a new reference is the way to try again.
-func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, rows []*tablefile.TransferRow) error {
-	uses, err := h.client.FindFirstUses(ctx, firm, queries)
-	if err != nil {
-		return err
-	}
-	var earlierUses []client.Result
-	var suspectRows []*tablefile.TransferRow
-	var ownQueries []types.Transfer
-	for index := range uses {
-		payment, first := h.file.newPayment(rows[index]), uses[index].GetOutcome()
-		// A file that has both references lists two payments, of which a crash may have left one unsent.
-		if uses[index].Err != nil || (payment.Matches(first, nil) && !h.listReferences()[first.GetReference()]) {
-			earlierUses, suspectRows, ownQueries = append(earlierUses, uses[index]), append(suspectRows, rows[index]), append(ownQueries, payment.GetQuery())
-		}
-	}
-	ownUses, err := h.client.FindFirstUses(ctx, firm, ownQueries)
-	if err == nil {
-		err = h.client.FindEnds(ctx, earlierUses)
-	}
-	for index := 0; index < len(suspectRows) && err == nil; index++ {
-		switch row, earlier := suspectRows[index], &earlierUses[index]; {
-		case ownUses[index].Status != "":
-		case earlier.Err != nil:
-			h.recordErrors(row, nil, fmt.Errorf("an earlier payment may have the original of this reference: %w", earlier.Err))
-		case earlier.Status == client.StatusSettled || earlier.IsOpen():
-			h.recordErrors(row, fmt.Errorf("reference %q may be what a marker or a spreadsheet has made of %q, which has the same accounts and amount, and the status %s at %d:%d; "+
-				"restore that reference or delete the row. Only if this is a further payment, give it a reference that does not contain or resemble that one",
-				row.Reference, earlier.GetOutcome().GetReference(), earlier.Status, earlier.Height, earlier.Index), nil)
-		}
-	}
-	return err
 }
 
 // findLookupError returns why rows must not be sent, or nil.

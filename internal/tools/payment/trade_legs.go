@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -26,23 +29,41 @@ func (s *Settlement) fetchTradeLegs(ctx context.Context, c *client.Client) (err 
 		if fetchErr != nil {
 			return fmt.Errorf("get the legs of the trades: %w", fetchErr)
 		}
-		for _, trade := range trades {
+		legsByTrade := make([][]client.Result, len(trades))
+		var lookups errgroup.Group
+		lookups.SetLimit(maxConcurrentLookups)
+		var hasFailed atomic.Bool
+		for index, trade := range trades {
 			legCount := s.results[trade.first].legCount
-			err, legs = cmp.Or(err, s.assignLegs(trade, legs[:legCount])), legs[legCount:]
+			legsByTrade[index], legs = legs[:legCount], legs[legCount:]
+			if hasFailed.Load() || !slices.ContainsFunc(legsByTrade[index], func(leg client.Result) bool { return !leg.HasReceipt() }) {
+				continue
+			}
+			// The lookup by reference is slower, but returns exactly the legs that the key may read.
+			lookups.Go(func() (err error) {
+				reference := s.File.Rows[trade.first].Reference
+				if legsByTrade[index], err = c.GetLegs(ctx, s.File.firms[0], reference); err != nil {
+					hasFailed.Store(true)
+					return fmt.Errorf("get the legs of trade %q: %w", reference, err)
+				}
+				return nil
+			})
+		}
+		err = cmp.Or(err, lookups.Wait())
+		for index, trade := range trades {
+			s.assignLegs(trade, legsByTrade[index])
 		}
 	}
 	return err
 }
 
-func (s *Settlement) assignLegs(trade rowRange, legs []client.Result) error {
+// assignLegs leaves the position and the receipt of trade to each row whose leg is not among legs.
+func (s *Settlement) assignLegs(trade rowRange, legs []client.Result) {
 	tradePosition := s.results[trade.first].position
-	if index := slices.IndexFunc(legs, func(leg client.Result) bool { return !leg.HasReceipt() }); index >= 0 {
-		return fmt.Errorf("get the legs of trade %q: %w", s.File.Rows[trade.first].Reference, legs[index].Err)
-	}
 	for index := trade.first; index < trade.first+trade.count; index++ {
 		// The counterparty may have listed the legs in another order.
 		offset := slices.IndexFunc(legs, func(leg client.Result) bool {
-			return leg.GetOutcome().Transfer.GetTerms() == s.File.Rows[index].GetTerms()
+			return leg.HasReceipt() && leg.GetOutcome().Transfer.GetTerms() == s.File.Rows[index].GetTerms()
 		})
 		if offset < 0 {
 			continue
@@ -53,5 +74,4 @@ func (s *Settlement) assignLegs(trade rowRange, legs []client.Result) error {
 		}
 		legs = slices.Delete(legs, offset, offset+1)
 	}
-	return nil
 }

@@ -105,5 +105,15 @@ func TestRowCountDoesNotReplaceTheFinalLineEnd(t *testing.T) {
 	_, err := readTransfers(paymentHeader+"1,2,5.00,USD,INV-10", Options{Expected: ControlTotals{RowCount: 1}})
 	expectRefusal(t, err, 2, "truncated")
 	_, err = readTransfers(groupHeader+"1,2,5,USD,a,g\n1,2,5,USD,b,g", Options{Declared: client.FileLayout{HasNoFinalLineEnd: true}})
-	expectRefusal(t, err, 3, "truncated")
+	expectRefusal(t, err, 3, "ends without a line end")
+	// The declaration waives the line end after an informational cell, but not the end of a group.
+	const text = "debit_account,credit_account,amount,asset,reference,group,end_to_end_id\n1,2,5,USD,a,g,e\n1,2,5,USD,b,g,f"
+	options := Options{Declared: client.FileLayout{HasNoFinalLineEnd: true}}
+	_, err = readTransfers(text, options)
+	expectRefusal(t, err, 3, "ends in a group")
+	expectRefusal(t, err, 3, "--expect-rows")
+	options.Expected.RowCount = 2
+	if _, err = readTransfers(text, options); err != nil {
+		t.Errorf("the file with its row count is refused: %v", err)
+	}
 }

@@ -1,0 +1,40 @@
+package client
+
+import "github.com/zuvaro-exchange-union/zuvaro/types"
+
+// PredecessorPayment is a row that settled on a predecessor of the chain.
+type PredecessorPayment struct {
+	types.Position
+	// Reference is the row's or, if HasSameTerms is set, possibly a lookalike of that.
+	Reference string
+	// HasSameTerms says that the row had the accounts and the amount of the query. Otherwise they differ in an unknown way.
+	HasSameTerms bool
+}
+
+// HasPredecessorUses reports whether the client has a reference file of the firm.
+func (c *Client) HasPredecessorUses(firmName string) bool {
+	f := c.firms[firmName]
+	return f != nil && !f.earlierReferences.IsEmpty()
+}
+
+// FindPredecessorPayment returns the firm's settled row with the accounts and amount of transfer and its reference or a lookalike, or nil.
+// A reference file has only a hash of those terms, so if the credit account may have been another, acceptsOtherTerms
+// also finds the common spellings of the reference with any terms. If a read finds the file damaged, every later submission fails.
+func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfer, acceptsOtherTerms bool) *PredecessorPayment {
+	if !c.HasPredecessorUses(firmName) {
+		return nil
+	}
+	file := c.firms[firmName].earlierReferences
+	if use, isFound := file.FindPayment(transfer.GetReferenceQuery()); isFound {
+		if use.Status != types.StatusSettled {
+			return nil
+		}
+		return &PredecessorPayment{use.Position, transfer.Reference, true}
+	}
+	if acceptsOtherTerms {
+		if spelling, use := file.FindSettledSpelling(transfer.Reference); spelling != "" {
+			return &PredecessorPayment{use.Position, spelling, false}
+		}
+	}
+	return nil
+}
