@@ -7,7 +7,7 @@
 **Cause.** Each witness gets the whole batch. After 250 ms the entry node asked all other firms too, though the first copies were still in its own queues, and it gave up after 3 s whatever the bytes.
 
 **Fix.** The timeouts start when the copies can have left: at 512 KiB/s, or at the rate that the first responses show. A late witness is replaced by no more firms than the rule needs, and spare requests
-come from the node's [repair budget](../outage-recovery.md#attestation-requests). The same file of 30,000 rows settles in 14 s with 99 MB of requests; with the own validator up it takes 12 s.
+come from the node's [repair budget](../outage-recovery.md#attestation-requests). The same file of 30,000 rows settles in 14 to 17 s with 99 to 115 MB of requests; with the own validator up it takes 12 s.
 
 **Cost.** A first request of 500 kB waits 1.1 s instead of 0.25 s for a silent own validator. Without a repair budget, silent witnesses are replaced in several steps of 250 ms.
 

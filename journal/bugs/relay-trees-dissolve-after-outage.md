@@ -9,12 +9,13 @@ kept sending. The 24 root roles became 100, and the block budget fell to its flo
 
 - The admission window shrank only at commits, so the whole backlog entered the network.
 - Children left honest parents for bundles that were relayed before they were children, and became roots that pulled from the proposer.
-- The block budget counted the wait for data as work.
+- The block budget counted the wait for data as work, without a bound.
 - Pulls, retries and attestation requests were repeated while their first copies were still in a queue.
 
-**Fix.** [Credit from commits, one repair budget, an audit that compares the parents, and a budget of work alone](../outage-recovery.md).
+**Fix.** [Credit from commits, one repair budget, an audit that compares the parents, and a floor under the block budget](../outage-recovery.md).
 
 **Cost.** For six heights after a stall, a firm's rate can only double in each height. For 10 s after one, a parent that omits only some bundles is kept.
+With 30% dropping what they should relay, two of six simulated seeds had a p99 of 1.7 and 1.8 s instead of 1.4.
 
 **Test.** `TestBacklogOfAnOutageDrainsAndTheTreesKeepTheirShape`, and for the parts `TestStalledChainAdmitsOnlyWhatCommitsHaveEarned`, `TestParentIsLeftOnlyIfItDoesWorseThanTheOthers`,
-`TestLateParentsAddAtMostOneRootToASite`, `TestSlowAnswersDoNotMultiplyAPull` and `TestLatePartsLeaveTheBudgetAsItIs`.
+`TestLateParentsAddAtMostOneRootToASite`, `TestSlowAnswersDoNotMultiplyAPull` and `TestWaitForDataLeavesTwiceTheThroughputAndIsSoonForgotten`.
