@@ -39,7 +39,7 @@ type InstructionSet struct {
 	// of the account's owner, so that the closing step never visits a cycle at the cost of a member.
 	cycleQueues    orderedIndex
 	hasCycleQueues bool
-	// needs has the instructions of queues and cycleQueues.
+	// needs has the instructions of queues and cycleQueues. It is exact only without endedRows.
 	needs queuedNeeds
 	// unapproved has each instruction that isReviewable, under each firm that has approved it.
 	unapproved orderedIndex
@@ -47,7 +47,7 @@ type InstructionSet struct {
 	lookups orderedIndex
 	// reservations has the reserved amount of each account that has one.
 	reservations orderedIndex
-	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups and parties remain. The next edit
+	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups, parties and needs remain. The next edit
 	// removes those, usually while its block is still being streamed.
 	endedRows []*Instruction
 	// uncheckedAccounts includes every account at which a queued instruction has its need. It is never modified in place.
@@ -222,8 +222,11 @@ func (s *InstructionSet) updateEntry(index *orderedIndex, key indexKey, value ui
 	}
 }
 
-// updateSearchIndexes is updateIndexes for lookups and parties.
+// updateSearchIndexes is updateIndexes for lookups, parties and needs.
 func (s *InstructionSet) updateSearchIndexes(instruction *Instruction, sign int) {
+	if instruction.queue.isQueued {
+		s.updateNeedCount(instruction, sign)
+	}
 	for _, hash := range instruction.appendLookupHashes(make([]uint64, 0, 8)) {
 		s.updateEntry(&s.lookups, indexKey{hash, instruction.sequence}, 0, sign)
 	}

@@ -19,6 +19,10 @@ func (s *InstructionSet) getQueueEntry(instruction *Instruction) (*orderedIndex,
 func (s *InstructionSet) updateQueueEntry(instruction *Instruction, sign int) {
 	index, key := s.getQueueEntry(instruction)
 	s.updateEntry(index, key, instruction.queue.need, sign)
+}
+
+// updateNeedCount is updateQueueEntry for needs.
+func (s *InstructionSet) updateNeedCount(instruction *Instruction, sign int) {
 	s.needs.updateCount(s.editor, instruction.Legs[instruction.queue.leg].Debit, instruction.queue.need, sign)
 }
 
@@ -43,6 +47,8 @@ func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePo
 	moved.queue = position
 	s.updateQueueEntry(instruction, -1)
 	s.updateQueueEntry(moved, 1)
+	s.updateNeedCount(instruction, -1)
+	s.updateNeedCount(moved, 1)
 	s.table.setInstruction(s.editor, moved.sequence, moved)
 }
 
