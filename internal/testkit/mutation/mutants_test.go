@@ -123,5 +123,5 @@ var mutants = []mutant{
 	{"context keeps its epoch at a handover", "./internal/network/evidencenet", []patch{
 		{"internal/core/chain/head.go", "h.view.Context.DeriveValidatorsEpoch(h.view.Parameters.EpochLength)", "h.view.Context.ValidatorsEpoch"},
 	}},
-	{"audit counts a copied receipt", "./verify", []patch{{"verify/audit.go", "; original != nil {", "; false {"}}},
+	{"audit counts a copied receipt", "./verify", []patch{{"verify/audit_totals.go", "; original != nil {", "; false {"}}},
 }
