@@ -25,6 +25,9 @@ const (
 	// The node resumes, and prunes the rest meanwhile, once resumeFactor times the reserve has been freed.
 	resumeFactor          = 8
 	freeSpacePollInterval = 500 * time.Millisecond
+	// minStallTimeout bounds the wait for an archive that does not answer, on a disk that has free space again.
+	minStallTimeout    = 2 * time.Second
+	stallResetInterval = 5 * time.Minute
 )
 
 func isDiskFull(err error) bool {
@@ -52,28 +55,58 @@ func allocateReserve(directory string) {
 	}
 }
 
-// pruneWithReserve releases the reserve during prune, if settings allow pruning. The context of prune ends once enough space is free.
-func pruneWithReserve(ctx context.Context, settings *config.Config, logger *slog.Logger, prune func(context.Context) error) {
-	if settings.Archive.Location == "" || settings.Archive.GetRetainHeights() == 0 {
+// fullDiskPruner prunes between the runs of a node that a full disk has ended.
+type fullDiskPruner struct {
+	settings *config.Config
+	logger   *slog.Logger
+	// stallCount is the number of consecutive prunings that ended for lack of progress. A quota can fail writes on a disk
+	// with free space, so each doubles the stall timeout until an upload fits into it.
+	stallCount  int
+	lastEndTime time.Time
+}
+
+// waitForSpace returns once pruning has freed enough space, or less than two reserves within the stall timeout on a disk with free space.
+func (p *fullDiskPruner) waitForSpace(ctx context.Context, initialBytes uint64) {
+	directory := p.settings.DataDirectory
+	reserveBytes := uint64(getReserveBytes(directory))
+	previousBytes, progressTime := initialBytes, time.Now()
+	for wait.ForDelay(ctx, freeSpacePollInterval) == nil {
+		availableBytes, _ := getDiskSpace(directory)
+		switch {
+		case availableBytes >= initialBytes+resumeFactor*reserveBytes:
+			return
+		case availableBytes < 2*reserveBytes || availableBytes >= previousBytes+2*reserveBytes: // The released reserve is neither.
+			previousBytes, progressTime = availableBytes, time.Now()
+		case time.Since(progressTime) >= minStallTimeout<<p.stallCount:
+			p.stallCount++
+			return
+		}
+	}
+}
+
+// pruneWithReserve releases the reserve during prune, if the settings allow pruning. The context of prune ends once the node can resume.
+func (p *fullDiskPruner) pruneWithReserve(ctx context.Context, prune func(context.Context) error) {
+	if archive := &p.settings.Archive; archive.Location == "" || archive.GetRetainHeights() == 0 {
 		return
 	}
-	directory := settings.DataDirectory
+	if time.Since(p.lastEndTime) > stallResetInterval {
+		p.stallCount = 0
+	}
+	directory := p.settings.DataDirectory
 	initialBytes, _ := getDiskSpace(directory)
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	poller.Go(func() {
-		for wait.ForDelay(ctx, freeSpacePollInterval) == nil {
-			if availableBytes, _ := getDiskSpace(directory); availableBytes >= initialBytes+uint64(resumeFactor*getReserveBytes(directory)) {
-				cancel()
-			}
-		}
+		p.waitForSpace(ctx, initialBytes)
+		cancel()
 	})
 	if err := errors.Join(vfs.RemoveIfExists(vfs.OS{}, filepath.Join(directory, reserveFileName)), prune(ctx)); err != nil && ctx.Err() == nil {
-		logger.Warn("cannot prune the full disk", "error", err)
+		p.logger.Warn("cannot prune the full disk", "error", err)
 	}
 	cancel()
 	poller.Wait()
 	allocateReserve(directory)
+	p.lastEndTime = time.Now()
 }
 
 // pruneWithoutPeers archives and prunes while the node's loops do not run, so that nothing else fills the disk.

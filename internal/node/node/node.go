@@ -132,10 +132,10 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 		n := &node{home: home, options: options, logger: logger, operator: operator, certificate: certificate, metrics: newMetrics(), onlyPrunes: onlyPrunes}
 		return n.runUntilHalt(ctx)
 	}
-	isRetry := false
+	isRetry, pruner := false, fullDiskPruner{settings: &home.Config, logger: logger}
 	return retryOnFullDisk(ctx, &home.Config, operator, logger, func() error {
 		if isRetry {
-			pruneWithReserve(ctx, &home.Config, logger, func(ctx context.Context) error { return runNode(ctx, true) })
+			pruner.pruneWithReserve(ctx, func(ctx context.Context) error { return runNode(ctx, true) })
 		}
 		isRetry = true
 		return runNode(ctx, false)

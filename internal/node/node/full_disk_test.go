@@ -1,0 +1,26 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+)
+
+func TestSilentArchiveDoesNotHoldANodeWithFreeSpace(t *testing.T) {
+	settings := config.NewValidatorDefault("v000")
+	settings.DataDirectory, settings.Archive.Location, settings.Archive.RetainHeights = t.TempDir(), t.TempDir(), 100
+	pruner := fullDiskPruner{settings: &settings, logger: slog.New(slog.DiscardHandler)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	pruner.pruneWithReserve(ctx, func(ctx context.Context) error {
+		<-ctx.Done()
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			t.Errorf("the wait for a silent archive ended with %v, expected a cancellation within a minute", ctx.Err())
+		}
+		return ctx.Err()
+	})
+}
