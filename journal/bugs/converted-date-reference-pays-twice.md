@@ -8,6 +8,6 @@
 
 **Fix.** A number of days is converted back. A known month name counts in any case, on either side of the day and with any separator.
 
-**Cost.** One further lookup for a number from 30000 to 59999, and about 60 for the 730 numbers that are dates within a year of today. An older serial number is compared only with the ISO 8601 form. `12E3` as `12000`, `(123)` as `-123` and a percent format of an integer are still not found.
+**Cost.** One further lookup for a number from 30000 to 59999, and about 60 for the 730 numbers that are dates within a year of today. An older serial number is compared only with the ISO 8601 form. `12E3` as `12000`, `(123)` as `-123` and `12348` as `1234800%` are found too, for two lookups for each trailing zero of a number. Only the unit test shows those three.
 
 **Test.** `TestConvertedReferenceHasItsOriginal`.

@@ -37,9 +37,16 @@ func splitMonthYear(text string) (word, digits string) {
 
 // appendUnconvertedTexts appends the texts that a spreadsheet reads as a number, a time or a date, and saves as text.
 func (f OriginalFinder) appendUnconvertedTexts(texts []string, text string) []string {
+	if digits, isNegative := strings.CutPrefix(text, "-"); isNegative && isSpreadsheetInteger(digits) {
+		texts = append(texts, "("+digits+")")
+	} else if digits, isPercent := strings.CutSuffix(text, "00%"); isPercent {
+		if digits = strings.TrimSuffix(strings.TrimSuffix(digits, "00."), "00,"); isSpreadsheetInteger(digits) {
+			texts = append(texts, digits)
+		}
+	}
 	switch firstOther := strings.IndexFunc(text, isNotDigit); {
 	case firstOther < 0:
-		return appendSerialSpellings(appendGroupedNumbers(texts, text), text)
+		return appendSerialSpellings(appendExponentSpellings(appendGroupedNumbers(texts, text), text), text)
 	case len(text) > maxDateLength:
 		return texts
 	case firstOther > len(firstSpreadsheetYear):
@@ -128,8 +135,25 @@ func parseDigits(digits string) int {
 	return number
 }
 
+// isSpreadsheetInteger reports whether text is a positive integer as a spreadsheet saves it without rounding.
+func isSpreadsheetInteger(text string) bool {
+	return text != "" && len(text) <= spreadsheetDigitCount && text[0] != '0' && !strings.ContainsFunc(text, isNotDigit)
+}
+
+// appendExponentSpellings appends the codes, such as 12E3 for 12000, that a spreadsheet reads as digits.
+func appendExponentSpellings(texts []string, digits string) []string {
+	if !isSpreadsheetInteger(digits) {
+		return texts
+	}
+	for exponent := 1; digits[len(digits)-exponent] == '0'; exponent++ {
+		mantissa := digits[:len(digits)-exponent]
+		texts = append(texts, fmt.Sprintf("%sE%d", mantissa, exponent), fmt.Sprintf("%sE%02d", mantissa, exponent))
+	}
+	return texts
+}
+
 func appendGroupedNumbers(texts []string, digits string) []string {
-	if len(digits) <= 3 || len(digits) > spreadsheetDigitCount || digits[0] == '0' {
+	if len(digits) <= 3 || !isSpreadsheetInteger(digits) {
 		return texts
 	}
 	for end := len(digits) - 3; end > 0; end -= 3 {
