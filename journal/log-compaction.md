@@ -19,7 +19,7 @@ and the first has the newest heights, so the log grew to nearly twice its size.
 A prune step compacts a file if it removes heights from it, the next step would remove none, and the remaining heights fill at most 75% of it. In a log that was written in order, the second condition never holds,
 so an ordinary node reads and writes nothing more. Without the third, the copies would make their new file mixed, and a little dead data would move whole files for ever. That is from reading; it was not run.
 
-The copies are synced after each MiB, so that a vote's sync waits for little. A later step removes the old file, once the copies are sealed.
+The copies are synced after each MiB, so that a vote's sync waits for little. The step then seals them and removes the old file. The first version left that to a later step, which [never came on a full disk](bugs/replaced-disk-cannot-be-pruned-when-full.md).
 
 ## Measured
 

@@ -42,23 +42,23 @@ func (s *logState) listMixedSegments(lastHeight types.Height) (mixedSegments []m
 	return mixedSegments
 }
 
-// compactSegment appends the retained heights of a segment again, unless they fill most of it. Once the copies are sealed, Prune
-// removes the segment. A height that is unreadable is left to backfill.
-func (s *Store) compactSegment(mixed mixedSegment) error {
+// compactSegment appends the retained heights of a segment again and seals the copies, unless they fill most of it.
+// A height that is unreadable is left to backfill.
+func (s *Store) compactSegment(mixed mixedSegment) (isCompacted bool, err error) {
 	file, err := vfs.OpenReader(s.fileSystem, s.log.getSegmentPath(mixed.segment))
 	if err != nil {
-		return nil //nolint:nilerr // The reads of its heights report that.
+		return false, nil //nolint:nilerr // The reads of its heights report that.
 	}
 	remainingBytes := file.Size() * maxCompactedPercent / 100
 	if err := file.Close(); err != nil {
-		return err
+		return false, err
 	}
 	byteCounts := map[types.Height]int64{}
 	for _, heights := range mixed.retainedHeights {
 		for height := heights.First; height <= heights.Last; height++ {
 			byteCounts[height], _ = s.CheckHeight(height)
 			if remainingBytes -= byteCounts[height]; remainingBytes < 0 {
-				return nil
+				return false, nil
 			}
 		}
 	}
@@ -71,7 +71,25 @@ func (s *Store) compactSegment(mixed mixedSegment) error {
 			}
 		}
 	}
-	return errors.Join(err, s.Sync())
+	if err = errors.Join(err, s.Sync()); err == nil {
+		err = s.sealActiveSegment()
+	}
+	return err == nil, err
+}
+
+// sealActiveSegment starts the next segment although the active one is not full.
+func (s *Store) sealActiveSegment() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.log.err != nil {
+		return s.log.err
+	}
+	if err := s.log.file.Truncate(s.log.size); err != nil { // Releases the preallocated blocks.
+		return s.log.recordError(err)
+	}
+	return s.rotateSegment()
 }
 
 // rewriteHeight appends the records of a sealed height as Backfill would. It does nothing if the height is active, or changes meanwhile.

@@ -20,12 +20,26 @@ func (s *Store) GetPrunedHeight() types.Height {
 // in the archive, and removes the segments that hold nothing else. Pruned heights are not missing.
 // Calling it again completes an interrupted removal.
 func (s *Store) Prune(lastHeight types.Height) error {
+	mixedSegments, err := s.removePrunedSegments(lastHeight)
+	// Each compacted segment is removed before the next is copied, because a full disk has space for few copies.
+	for _, mixed := range mixedSegments {
+		isCompacted, compactErr := s.compactSegment(mixed)
+		if isCompacted {
+			_, compactErr = s.removePrunedSegments(lastHeight)
+		}
+		err = errors.Join(err, compactErr)
+	}
+	return err
+}
+
+// removePrunedSegments returns the segments that remain and may need compaction.
+func (s *Store) removePrunedSegments(lastHeight types.Height) ([]mixedSegment, error) {
 	needed, mixedSegments, err := s.appendPruneRecord(lastHeight)
 	if err == nil {
 		err = s.Sync()
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	segments, _, err := s.log.listSegments()
 	for _, segment := range segments {
@@ -33,10 +47,7 @@ func (s *Store) Prune(lastHeight types.Height) error {
 			err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.log.getSegmentPath(segment)))
 		}
 	}
-	for _, mixed := range mixedSegments {
-		err = errors.Join(err, s.compactSegment(mixed))
-	}
-	return err
+	return mixedSegments, err
 }
 
 // appendPruneRecord returns the numbers of the segments that must stay, and those among them that may need compaction.

@@ -77,6 +77,21 @@ func TestPruningFreesTheSegmentsOfBackfilledHeights(t *testing.T) {
 	}
 }
 
+// A node that a full disk has halted appends no heights, so no segment fills up by itself.
+func TestCompactedSegmentIsRemovedWithoutFurtherHeights(t *testing.T) {
+	fileSystem, store := createBackfilledLog(t)
+	requireNoError(t, store.Close())
+	store = openStore(t, fileSystem, 100*smallSegmentBytes)
+	initialBytes := fileSystem.GetUsedBytes()
+	for lastHeight := types.Height(4); lastHeight <= 40; lastHeight += 4 {
+		requireNoError(t, store.Prune(lastHeight))
+		requireDurable(t, openStore(t, fileSystem.Clone(), smallSegmentBytes), progress{50, 50})
+	}
+	if usedBytes := fileSystem.GetUsedBytes(); usedBytes > initialBytes*3/5 {
+		t.Fatalf("the log has %d bytes for 10 heights, and had %d for 50", usedBytes, initialBytes)
+	}
+}
+
 func TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights(t *testing.T) {
 	base, _ := createBackfilledLog(t)
 	for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
