@@ -10,6 +10,6 @@
 
 **First version.** It dropped `archive.writer` as a later key, so every node that shared an archive wrote it under 0.4.0, which has no read-only mode. A node that is not the writer now runs 0.4.0 without an archive, and so prunes nothing before the stop. Found by reading; no damaged archive was reproduced.
 
-**Cost.** The later settings apply only from the stop on. A later key in `--set` still ends 0.4.0, with its own message.
+**Cost.** The later settings apply only from the stop on.
 
 **Test.** `TestPreviousReleaseGetsAConfigWithoutLaterKeys`, `TestPreviousReleaseGetsAnArchiveOnlyOnItsWriter`, and the follower of `.ci/upgrade.sh`, which the new binary now creates.

@@ -22,6 +22,8 @@ type Origin struct {
 	// BirthTime is zero if the file system does not store it.
 	BirthTime, modificationTime time.Time
 	inode                       uint64
+	// lockBirthTime is that of the mark's lock file, which no release replaces.
+	lockBirthTime time.Time
 }
 
 // ReadOrigin returns the origin of the file at path.
@@ -48,6 +50,7 @@ func (o Origin) getID() uint64 {
 
 // isCopy reports whether the file is not the one into which storedID was written with mark. earlier is the other slot, or nil.
 // Release 0.5.0 wrote 0. Its file is a copy if it was modified before its birth, got two heights at once, or was born after both were marked.
+// It replaced the file after each start, so an original with one height can be born late; a copy's lock file is then born late too.
 func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bool {
 	if storedID != 0 {
 		return storedID != o.getID() && storedID != o.inode // An older kernel reports no birth time.
@@ -56,8 +59,13 @@ func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bo
 	if o.BirthTime.IsZero() || earlier == nil {
 		return !o.BirthTime.IsZero() && lifetime < 0
 	}
-	return lifetime < 0 || (earlier.Position.Height != mark.Position.Height && lifetime < minLegacyLifetime) ||
-		(mark.Position.Height > 1 && o.BirthTime.Sub(mark.ParentTime.ToTime()) > maxLegacyBirthDelay)
+	isLate := func(birthTime time.Time) bool {
+		return mark.Position.Height > 1 && birthTime.Sub(mark.ParentTime.ToTime()) > maxLegacyBirthDelay
+	}
+	if earlier.Position.Height == mark.Position.Height {
+		return lifetime < 0 || (isLate(o.BirthTime) && isLate(o.lockBirthTime))
+	}
+	return lifetime < minLegacyLifetime || isLate(o.BirthTime)
 }
 
 // CheckRecord returns why the signer record may be older than the validator's last signature, or nil. mark is the result of Open,

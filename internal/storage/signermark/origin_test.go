@@ -116,13 +116,36 @@ func TestMarkOfRelease050IsToldFromItsCopies(t *testing.T) {
 
 func TestSlowCopyOfAMarkOfRelease050IsBornAfterItsHeights(t *testing.T) {
 	mark, birthTime := newRecord(6), time.Now()
-	origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(time.Second)}
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(time.Second), lockBirthTime: birthTime}
 	for _, earlier := range []types.Height{5, 6} {
 		for parentDelay, expected := range map[time.Duration]bool{time.Hour: false, -time.Second: false, -time.Minute: true} {
 			if mark.ParentTime = types.Time(birthTime.Add(parentDelay).UnixMilli()); origin.isCopy(0, &mark, new(newRecord(earlier))) != expected {
 				t.Errorf("with the heights %d and 6, and a parent %v after the birth, isCopy is not %t", earlier, parentDelay, expected)
 			}
 		}
+	}
+}
+
+func TestMarkOfRelease050ThatWasReplacedDuringAStallIsTheOriginal(t *testing.T) {
+	mark, birthTime := newRecord(6), time.Now()
+	mark.ParentTime = types.Time(birthTime.Add(-time.Minute).UnixMilli())
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime, lockBirthTime: birthTime.Add(-time.Hour)}
+	if origin.isCopy(0, &mark, &mark) {
+		t.Error("a file with one height beside an old lock file is a copy, expected the original")
+	}
+}
+
+func TestMarkIsWrittenInPlaceIfItsFileCannotBeReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "signer.mark")
+	file, _, err := Open(vfs.OS{}, path, chainID)
+	chaintest.Must(0, errors.Join(err, file.Write(newRecord(5)), os.MkdirAll(filepath.Join(path+vfs.TemporarySuffix, "entry"), 0o700)))
+	file.creationTime = file.creationTime.Add(-2 * maxFileAge)
+	if err := errors.Join(file.Write(newRecord(6)), file.Close()); err != nil {
+		t.Fatalf("the write fails with %v, expected one in place", err)
+	}
+	file, mark, err := Open(vfs.OS{}, path, chainID)
+	if chaintest.Must(0, errors.Join(err, file.Close())); mark.Position.Height != 6 || file.IsCopy() {
+		t.Errorf("the mark has the height %d and IsCopy is %t, expected the original at 6", mark.Position.Height, file.IsCopy())
 	}
 }
 

@@ -35,6 +35,8 @@ const (
 // maxFileAge is how long a file keeps its identity. A backup that is written into the same file is known as a copy only after that.
 const maxFileAge = 10 * time.Second
 
+const lockSuffix = ".lock"
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // File is an open mark file. It is not thread-safe.
@@ -60,7 +62,7 @@ func Open(fileSystem vfs.FS, path string, chainID types.Hash) (*File, *consensus
 	file := &File{fileSystem: fileSystem, path: path, chainID: chainID}
 	err := fileSystem.CreateDirectory(filepath.Dir(path))
 	if err == nil {
-		file.lock, err = fileSystem.Lock(path + ".lock")
+		file.lock, err = fileSystem.Lock(path + lockSuffix)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the signer mark %s: %w", path, err)
@@ -96,8 +98,10 @@ func (f *File) readMark() (highest *consensus.VotingState, err error) {
 		return nil, nil
 	}
 	origin, err := ReadOrigin(f.fileSystem, f.path)
+	lockOrigin, lockErr := ReadOrigin(f.fileSystem, f.path+lockSuffix)
+	origin.lockBirthTime = lockOrigin.BirthTime
 	f.isCopy = origin.isCopy(storedID, highest, earlier)
-	return highest, err
+	return highest, errors.Join(err, lockErr)
 }
 
 // IsCopy reports whether Open found the mark in a copy of the file that the validator wrote. The original may have risen since.
@@ -119,8 +123,8 @@ func (f *File) Write(record consensus.VotingState) error {
 	return nil
 }
 
-func (f *File) sealSlot(slot []byte) []byte {
-	binary.BigEndian.PutUint64(slot[fileIDOffset:], f.fileID)
+func sealSlot(slot []byte, fileID uint64) []byte {
+	binary.BigEndian.PutUint64(slot[fileIDOffset:], fileID)
 	binary.BigEndian.PutUint32(slot, computeChecksum(slot))
 	return slot
 }
@@ -133,26 +137,43 @@ func (f *File) releaseHandle() (err error) {
 	return err
 }
 
-func (f *File) writeSlot(slot []byte) (err error) {
-	if f.lastSlot = slot; f.fileID != 0 && time.Since(f.creationTime) > maxFileAge {
-		if err := f.releaseHandle(); err != nil {
-			return err
+// replaceFile writes lastSlot to both slots of a new file.
+func (f *File) replaceFile() error {
+	var origin Origin
+	f.creationTime = time.Now()
+	err := vfs.WriteAtomically(f.fileSystem, f.path, func(writer io.Writer) (err error) {
+		if origin, err = ReadOrigin(f.fileSystem, f.path+vfs.TemporarySuffix); err == nil {
+			_, err = writer.Write(slices.Repeat(sealSlot(f.lastSlot, origin.getID()), 2))
 		}
-	}
-	// A killed process may have left either slot unsynced, so the first write replaces the file.
-	if f.handle == nil {
-		if err := vfs.WriteAtomically(f.fileSystem, f.path, func(writer io.Writer) error {
-			origin, originErr := ReadOrigin(f.fileSystem, f.path+vfs.TemporarySuffix)
-			f.fileID, f.creationTime = origin.getID(), time.Now()
-			_, err := writer.Write(slices.Repeat(f.sealSlot(slot), 2))
-			return errors.Join(originErr, err)
-		}); err != nil {
-			return err
-		}
-		f.handle, err = f.fileSystem.OpenForWriting(f.path)
 		return err
+	})
+	if err == nil {
+		f.fileID, err = origin.getID(), f.releaseHandle()
 	}
-	if _, err := f.handle.WriteAt(f.sealSlot(slot), f.nextSlot*slotBytes); err != nil {
+	if err == nil {
+		f.handle, err = f.fileSystem.OpenForWriting(f.path)
+	}
+	return err
+}
+
+// isHandleCurrent reports whether path still names the file of handle.
+func (f *File) isHandleCurrent() bool {
+	origin, err := ReadOrigin(f.fileSystem, f.path)
+	return f.handle != nil && err == nil && origin.getID() == f.fileID
+}
+
+func (f *File) writeSlot(slot []byte) error {
+	// A killed process may have left either slot unsynced, so the first write replaces the file.
+	if f.lastSlot = slot; f.handle == nil || (f.fileID != 0 && time.Since(f.creationTime) > maxFileAge) {
+		// A full file system has no space for a new file, but the slots of the open one are allocated.
+		if err := f.replaceFile(); err == nil || !f.isHandleCurrent() {
+			if err != nil {
+				err = errors.Join(err, f.releaseHandle())
+			}
+			return err
+		}
+	}
+	if _, err := f.handle.WriteAt(sealSlot(slot, f.fileID), f.nextSlot*slotBytes); err != nil {
 		return err
 	}
 	f.nextSlot = 1 - f.nextSlot
@@ -165,7 +186,8 @@ func (f *File) Close() (err error) {
 		return nil
 	}
 	if f.handle != nil && f.fileID != 0 {
-		err = errors.Join(f.releaseHandle(), f.writeSlot(f.lastSlot))
+		f.creationTime = time.Time{}
+		err = f.writeSlot(f.lastSlot)
 	}
 	return errors.Join(err, f.releaseHandle(), f.lock.Close())
 }

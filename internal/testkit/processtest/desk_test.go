@@ -1,6 +1,7 @@
 package processtest
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -68,8 +69,12 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 		expectText(t, c.runOnline(0, "trade affirm %s --counterparty firm02 --firm firm03 --follow", tradeID), `Trade "T-1": settled`)
 	}
 	c.runOnline(0, "instruction cancel T-2 --counterparty firm03 --firm firm02")
+	requireNoError(t, os.Chmod(resultsPath, 0o640))
 	c.runOnline(1, "trade post %s --deadline 1h --firm firm02 --out %s --receipts %s", trades, resultsPath, directory)
 	expectResults("settled", "settled", "withdrawn", "withdrawn")
+	if info, err := os.Stat(resultsPath); err != nil || info.Mode().Perm() != 0o640 {
+		t.Errorf("the reused results file is %v with the error %v, expected the mode 0640", info, err)
+	}
 	if keptPaths, _ := filepath.Glob(resultsPath + ".2*Z"); len(keptPaths) != 1 || len(readRows(t, keptPaths[0])) != 3 {
 		t.Errorf("the kept results are %q, expected those of the payment file", keptPaths)
 	}

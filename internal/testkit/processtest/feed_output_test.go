@@ -1,6 +1,7 @@
 package processtest
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -144,5 +145,32 @@ func TestFeedRestartsBookEveryEntryOnce(t *testing.T) {
 		}
 		_, _ = feed.Wait(), reader.Close()
 	}
-	expectEntries(0, 2, "--exec", "cat")
+	inheritedFile, err := os.Create(filepath.Join(directory, "inherited"))
+	requireNoError(t, err)
+	feed := devnettest.NewCommand(t, newArguments("--exec", "cat >&3")...)
+	feed.ExtraFiles = []*os.File{inheritedFile}
+	requireNoError(t, errors.Join(feed.Run(), inheritedFile.Close()))
+	if content, err := os.ReadFile(inheritedFile.Name()); err != nil || strings.Count(string(content), `"status":"settled"`) != 2 {
+		t.Errorf("descriptor 3 of the consumer got %q with the error %v, expected two settled entries", content, err)
+	}
+}
+
+func TestFeedChecksANewCursorBeforeItSavesItAndWaitsThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster, cursorPath := devnettest.Start(t, devnettest.NewInitOptions(t, 1)), filepath.Join(t.TempDir(), "cursor")
+	feed := []string{"feed", "--firm", "firm00", "--exec", "cat", "--cursor-file", cursorPath, "--cursor", "99999999:0", "--devnet", cluster.Directory}
+	devnettest.Run(t, 2, feed...)
+	if _, err := os.Stat(cursorPath); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the file of a refused cursor gives the error %v, expected that it does not exist", err)
+	}
+	devnettest.Run(t, 0, "devnet", "down", "--dir", cluster.Directory)
+	command := devnettest.NewCommand(t, append(feed, "--follow", "--timeout", "1s")...)
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer reader.Close()
+	command.Stderr = writer
+	requireNoError(t, errors.Join(command.Start(), writer.Close()))
+	line, _ := bufio.NewReader(reader).ReadString('\n')
+	expectText(t, line, "Still trying")
+	requireNoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()))
 }

@@ -108,13 +108,15 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	if err := f.cursor.loadCursor(clientConfig.Genesis, f.firm); err != nil {
 		return newUsageError(err)
 	}
-	if err := f.cursor.checkHeight(command.Context(), c); err != nil {
+	ctx := command.Context()
+	if err := f.prepareCursorFile(command, c); f.follow && ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(feedGCPercent))
 	}
-	ctx := command.Context()
 	defer func() {
 		if f.cursor.Height != 0 {
 			command.PrintErrf("Next cursor: %s\n", f.cursor.formatCursor(f.cursor.Position))
@@ -150,6 +152,23 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 			return err
 		}
 	}
+}
+
+// prepareCursorFile checks the cursor against the chain, and creates a missing file, so that an unwritable path fails before any entry is printed.
+func (f *feedReader) prepareCursorFile(command *cobra.Command, c *client.Client) error {
+	ctx := command.Context()
+	err := f.cursor.checkHeight(ctx, c)
+	for ; f.follow && mayBeOutage(err, false) && ctx.Err() == nil; err = f.cursor.checkHeight(ctx, c) {
+		command.PrintErrf("Still trying: %v\n", err)
+		_ = wait.ForDelay(ctx, feedRetryDelay) // The next check reports the end of ctx.
+	}
+	if err != nil || f.cursor.savedPosition.Height != 0 {
+		return err
+	}
+	if err := f.cursor.saveCursor(); err != nil {
+		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursor.path, err))
+	}
+	return nil
 }
 
 // startRead reads the page at cursor in the background, so that it arrives while the previous one is delivered.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -33,7 +34,13 @@ func (f *feedReader) runConsumer(command *cobra.Command, entries []client.FeedEn
 	if _, seekErr := input.Seek(0, io.SeekStart); err != nil || seekErr != nil {
 		return fmt.Errorf("write the input file of --exec: %w", errors.Join(err, seekErr))
 	}
-	consumer := exec.CommandContext(command.Context(), "/bin/sh", "-c", consumerScript, f.consumerCommand)
+	inheritedFiles := duplicateInheritedFiles()
+	for _, file := range inheritedFiles {
+		defer file.Close()
+	}
+	script := fmt.Sprintf(consumerScript, firstExtraDescriptor+len(inheritedFiles))
+	consumer := exec.CommandContext(command.Context(), "/bin/sh", "-c", script, f.consumerCommand)
+	consumer.ExtraFiles = inheritedFiles
 	consumer.Stdin, consumer.Stdout, consumer.Stderr = input, unwrapOutput(command.OutOrStdout()), command.ErrOrStderr()
 	consumer.Env = append(os.Environ(), "ZUVARO_NEXT_CURSOR="+f.cursor.formatCursor(next))
 	if err := runInSession(consumer); err != nil {
@@ -42,8 +49,27 @@ func (f *feedReader) runConsumer(command *cobra.Command, entries []client.FeedEn
 	return nil
 }
 
-// consumerScript tells the watchdog its session, and then runs the command in $0.
-const consumerScript = `echo $$ >&3 && exec /bin/sh -c "$0" 3>&-`
+// A POSIX shell can redirect the descriptors up to lastShellDescriptor.
+const firstExtraDescriptor, lastShellDescriptor = 3, 9
+
+// duplicateInheritedFiles returns the consecutive descriptors from firstExtraDescriptor on that the caller of feed has opened, so that
+// the watchdog's pipe follows them.
+func duplicateInheritedFiles() (files []*os.File) {
+	for descriptor := uintptr(firstExtraDescriptor); descriptor < lastShellDescriptor; descriptor++ {
+		if flags, err := unix.FcntlInt(descriptor, unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+			break
+		}
+		duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, lastShellDescriptor+1)
+		if err != nil {
+			break
+		}
+		files = append(files, os.NewFile(uintptr(duplicate), "inherited"))
+	}
+	return files
+}
+
+// consumerScript tells the watchdog its session through a descriptor, and then runs the command in $0.
+const consumerScript = `echo $$ >&%[1]d && exec /bin/sh -c "$0" %[1]d>&-`
 
 // watchdogScript reads lines with a session, TERM or "release". At the end of its input it kills the session. A program such as
 // timeout starts another process group, and only /proc shows those of a session.
@@ -76,7 +102,7 @@ func runInSession(consumer *exec.Cmd) error {
 	}
 	defer watchdog.Wait() //nolint:errcheck // Its status is that of its last kill.
 	defer writer.Close()
-	consumer.ExtraFiles, consumer.SysProcAttr, consumer.WaitDelay = []*os.File{writer}, &syscall.SysProcAttr{Setsid: true}, consumerStopTimeout
+	consumer.ExtraFiles, consumer.SysProcAttr, consumer.WaitDelay = append(consumer.ExtraFiles, writer), &syscall.SysProcAttr{Setsid: true}, consumerStopTimeout
 	consumer.Cancel = func() error {
 		_, err := fmt.Fprintf(writer, "%d\nTERM\n", consumer.Process.Pid)
 		return err

@@ -58,7 +58,7 @@ func (c *feedCursor) readFile() error {
 	text, err := os.ReadFile(c.path)
 	if errors.Is(err, os.ErrNotExist) {
 		c.Height = max(c.Height, 1)
-		return c.saveCursor() // An unwritable path fails before any entry is printed.
+		return nil
 	}
 	if err != nil {
 		return err
@@ -75,9 +75,9 @@ func (c *feedCursor) readFile() error {
 	return err
 }
 
-// checkHeight refuses a --cursor that would move an existing file beyond the chain, after which every run would skip entries.
+// checkHeight refuses a --cursor that would move the file beyond the chain, after which every run would skip entries.
 func (c *feedCursor) checkHeight(ctx context.Context, reader *client.Client) error {
-	if c.path == "" || c.Height <= c.savedPosition.Height {
+	if c.path == "" || c.Height <= max(c.savedPosition.Height, 1) {
 		return nil
 	}
 	latest, err := reader.GetCommitProof(ctx, 0)

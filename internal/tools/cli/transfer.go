@@ -294,9 +294,8 @@ func (s *transferSubmission) createResultsFile(file *payment.File, notices io.Wr
 	}
 	// A daily job reuses one name, and must neither stop nor lose the results of the day before.
 	if outputfile.Check(s.resultsPath, isReplaceable) != nil && isOfOtherFile {
-		path := outputfile.ResolveLinks(s.resultsPath)
-		keptPath := path + time.Now().UTC().Format(".20060102T150405.000000Z")
-		if err := os.Rename(path, keptPath); err != nil {
+		keptPath := outputfile.ResolveLinks(s.resultsPath) + time.Now().UTC().Format(".20060102T150405.000000Z")
+		if err := outputfile.MoveContent(s.resultsPath, keptPath); err != nil {
 			return nil, fmt.Errorf("keep the results of another payment file: %w", err)
 		}
 		fmt.Fprintf(notices, "The results of another payment file are now in %s\n", keptPath)

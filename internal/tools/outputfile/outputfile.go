@@ -105,6 +105,22 @@ func Open(path string, permissions fs.FileMode, isReplaceable Matcher) (*os.File
 	return file, nil
 }
 
+// MoveContent copies path durably to destination, and then empties it, so that path keeps its mode and owner.
+func MoveContent(path, destination string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := Replace(destination, 0o600, func(writer io.Writer) error {
+		_, err := io.Copy(writer, file)
+		return err
+	}); err != nil {
+		return err
+	}
+	return os.Truncate(path, 0)
+}
+
 // Rewrite replaces the content of a file from Open, or appends to a stream. Processes that have opened the same file
 // write one at a time, so it holds the whole output of one of them.
 func Rewrite(file *os.File, writeContent func(io.Writer) error) error {

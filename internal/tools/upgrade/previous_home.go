@@ -26,12 +26,17 @@ var previousKeysByTable = map[string]string{
 	"log":       "level format",
 }
 
+// isLaterKey reports whether release 0.4.0 refuses key in the table with tableName. isNegative describes its value.
+func isLaterKey(tableName, key string, isNegative bool) bool {
+	return !slices.Contains(strings.Fields(previousKeysByTable[tableName]), key) || (key == "retain_heights" && isNegative)
+}
+
 // removeLaterKeys removes what release 0.4.0 refuses from the table with name, and reports whether there was any.
 func removeLaterKeys(name string, table map[string]any) (isChanged bool) {
 	for key, value := range table {
 		if inner, isTable := value.(map[string]any); isTable && name == "" && previousKeysByTable[key] != "" {
 			isChanged = removeLaterKeys(key, inner) || isChanged
-		} else if count, _ := value.(int64); !slices.Contains(strings.Fields(previousKeysByTable[name]), key) || (key == "retain_heights" && count < 0) {
+		} else if count, _ := value.(int64); isLaterKey(name, key, count < 0) {
 			delete(table, key)
 			isChanged = true
 		}
@@ -94,6 +99,14 @@ func runInPreviousHome(home *config.Home, overrides []string, run func(directory
 	if err != nil {
 		return err
 	}
+	overrides = slices.DeleteFunc(slices.Clone(overrides), func(override string) bool {
+		name, value, _ := strings.Cut(override, "=")
+		tableName, key, hasTable := strings.Cut(name, ".")
+		if !hasTable {
+			tableName, key = "", name
+		}
+		return isLaterKey(tableName, key, strings.HasPrefix(value, "-")) || (tableName == "archive" && !isArchiveWriter(home))
+	})
 	if text == nil {
 		return run(home.Directory, overrides)
 	}
@@ -106,11 +119,8 @@ func runInPreviousHome(home *config.Home, overrides []string, run func(directory
 		return err
 	}
 	// The copy has the result of each override of a path, which may be relative to home.
-	return run(directory, slices.DeleteFunc(slices.Clone(overrides), func(override string) bool {
+	return run(directory, slices.DeleteFunc(overrides, func(override string) bool {
 		key, _, _ := strings.Cut(override, "=")
-		if strings.HasPrefix(key, "archive.") && !isArchiveWriter(home) {
-			return true
-		}
 		return strings.HasSuffix(key, "_file") || key == "data_directory" || (key == "archive.location" && home.Config.Archive.Location != "" && !home.Config.Archive.IsS3())
 	}))
 }

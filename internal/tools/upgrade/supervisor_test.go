@@ -82,7 +82,10 @@ func TestPreviousReleaseGetsAConfigWithoutLaterKeys(t *testing.T) {
 	chaintest.Must(0, settings.WriteFile(filepath.Join(home.Directory, config.FileName)))
 	home.Config = chaintest.Must(config.LoadConfig(home.Directory, "data_directory=other"))
 	var previousDirectory string
-	chaintest.Must(0, runInPreviousHome(home, []string{"data_directory=other", "name=v001"}, func(directory string, overrides []string) error {
+	chaintest.Must(0, runInPreviousHome(home, []string{"data_directory=other", "name=v001", "archive.writer=v000", "archive.retain_heights=-1"}, func(directory string, overrides []string) error {
+		if !slices.Equal(overrides, []string{"name=v001"}) {
+			t.Errorf("release 0.4.0 gets the overrides %q, expected only the name", overrides)
+		}
 		previousDirectory = directory
 		text := string(chaintest.Must(os.ReadFile(filepath.Join(directory, config.FileName))))
 		if laterKey := regexp.MustCompile("signer_mark_file|prune_statements|retain_heights").FindString(text); laterKey != "" {
