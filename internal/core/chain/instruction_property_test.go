@@ -103,7 +103,7 @@ func (d *randomDesk) drawBatch() *types.Batch {
 
 func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
-		endCounts, seedCount := map[string]int{}, 12
+		endCounts, returnCount, seedCount := map[string]int{}, 0, 12
 		if testing.Short() {
 			seedCount = 3
 		}
@@ -112,6 +112,7 @@ func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 			for firm := range types.FirmID(randomFirmCount) {
 				d.commit(d.signAction(getSigner(firm), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(100+uint64(firm), types.AllRoles)}}))
 			}
+			stages := map[firmReference]string{}
 			for range 100 {
 				duration, batches := []types.Time{1000, 1000, 300, 4000}[d.random.IntN(4)], make([]*types.Batch, d.random.IntN(12))
 				for index := range batches {
@@ -123,7 +124,11 @@ func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 				})
 				deadlines := map[firmReference]types.Time{}
 				for _, report := range d.listReports(ledger.InstructionQuery{Limit: 100}) {
-					deadlines[firmReference{report.Firm, report.Reference}] = report.GetEffectiveDeadline()
+					key, stage := firmReference{report.Firm, report.Reference}, fmt.Sprint(report.Stage)
+					if stages[key] == "queued" && stage == "unapproved" {
+						returnCount++
+					}
+					deadlines[key], stages[key] = report.GetEffectiveDeadline(), stage
 				}
 				for _, outcome := range d.commitAfter(duration, batches...).Results.GetResolutions() {
 					endCounts[fmt.Sprint(outcome.Kind, ":", outcome.Status)]++
@@ -134,6 +139,9 @@ func TestRandomInstructionsKeepTheInvariants(t *testing.T) {
 			}
 			d.commitAfter(20_000)
 			requireEqual(t, "number of references without an end", len(d.openReferences), 0)
+		}
+		if !testing.Short() {
+			requireEqual(t, "return of a queued instruction to the unapproved ones", returnCount > 0, protocol >= types.Protocol5)
 		}
 		for _, end := range []string{
 			"transfer:settled", "transfer:expired", "transfer:withdrawn", "transfer:superseded", "transfer:revoked", "transfer:approval_required",

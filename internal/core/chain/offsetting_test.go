@@ -155,9 +155,28 @@ func TestDailyThresholdBoundsTheSumOfAnOffsetSet(t *testing.T) {
 		}
 		c.expectOutcomes("")
 		report := c.getReport(0, "b")
-		requireEqual(t, "missing firms", fmt.Sprint(report.MissingFirms), "[0]")
+		requireEqual(t, "stage and missing firms", fmt.Sprint(report.Stage, report.MissingFirms), "unapproved [0]")
 		c.commit(c.signAs(0, "key", &action.SetKeys{Keys: []types.FirmKey{newFirmKey(50, types.RoleApprove)}}))
 		c.expectOutcomes("approval:approved | b:settled d:settled", c.SignAction(chaintest.Signer{KeyNumber: 50}, 1, "approval", &action.ApproveGroup{Group: report.GetID()}))
+	})
+}
+
+func TestRowAboveTheDailyThresholdDoesNotBlockTheOffsettingOfOthers(t *testing.T) {
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		c := newSettlementChain(t, protocol, 4, func(id types.AccountID) types.Amount { return map[types.AccountID]types.Amount{getUSD(0): 20}[id] })
+		c.commit(c.signAs(0, "limit", newDailyThreshold(100)), c.signAs(0, "key", &action.SetKeys{Keys: []types.FirmKey{newFirmKey(50, types.RoleApprove)}}))
+		c.expectOutcomes("large:waiting plain:settled small:waiting back-1:waiting back-2:waiting | "+map[bool]string{true: "large:approval_required", false: "small:settled back-1:settled"}[protocol == types.Protocol4],
+			c.signRows(newWaitingRow(0, 1, 90, "large"), newPlainRow(0, 2, 20, "plain"), newWaitingRow(0, 1, 50, "small")),
+			c.signRows(newWaitingRow(1, 0, 50, "back-1"), newWaitingRow(1, 0, 40, "back-2")))
+		if protocol == types.Protocol4 {
+			c.expectOutcomes("| small:settled back-1:settled")
+			return
+		}
+		report := c.getReport(0, "large")
+		requireEqual(t, "stage and missing firms", fmt.Sprint(report.Stage, report.MissingFirms), "unapproved [0]")
+		c.expectOutcomes("back-3:waiting", c.signRows(newWaitingRow(1, 0, 50, "back-3")))
+		c.expectOutcomes("approval:approved | large:settled back-2:settled back-3:settled",
+			c.SignAction(chaintest.Signer{KeyNumber: 50}, 1, "approval", &action.ApproveGroup{Group: report.GetID()}))
 	})
 }
 

@@ -20,6 +20,8 @@ type offsetting struct {
 	*closingStep
 	candidates []offsetCandidate
 	effects    []offsetEffect
+	// unapproved has the instructions that are no candidates, because each is above a threshold by itself.
+	unapproved []*Instruction
 	// positions has each account that a candidate needs funds of, in the order of the first such candidate.
 	positions       []offsetPosition
 	positionIndexes map[types.AccountID]int32
@@ -72,6 +74,10 @@ func (c *closingStep) offsetInstructions() {
 	for firm := range getIndexedFirms(&c.instructions.queues) {
 		o.addFirmCandidates(firm)
 	}
+	for _, instruction := range o.unapproved {
+		o.accounts.reserveAccounts(2 * len(instruction.Legs))
+		o.returnToUnapproved(instruction)
+	}
 	o.addEffects()
 	o.sumPositions()
 	o.dropDebits(o.dropUnfundable)
@@ -86,6 +92,7 @@ func (c *closingStep) offsetInstructions() {
 func (o *offsetting) release() {
 	clear(o.candidates)
 	clear(o.positionIndexes)
+	o.unapproved = nil
 	o.closingStep, o.candidates, o.effects, o.positions, o.ids = nil, o.candidates[:0], o.effects[:0], o.positions[:0], o.ids[:0]
 	idleOffsettings.Put(o)
 }
@@ -122,6 +129,8 @@ func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 				return
 			case instruction.Kind == CycleInstruction || instruction.GetEffectiveDeadline() <= o.horizon: // A cycle is net already, and can exceed a firm's share.
 				legCount++
+			case o.needsSecondKey(instruction):
+				legCount, o.unapproved = legCount+len(instruction.Legs), append(o.unapproved, instruction)
 			default:
 				legCount += len(instruction.Legs)
 				o.addCandidate(instruction)
@@ -129,6 +138,16 @@ func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 			entryCount++
 		}
 	}
+}
+
+// needsSecondKey reports whether the queued instruction returns to the unapproved ones. As a candidate it could displace authorized ones.
+func (o *offsetting) needsSecondKey(instruction *Instruction) bool {
+	// These conditions load no account.
+	if !o.canAwaitApproval(instruction, types.StatusApprovalRequired) || !o.directory.mayExceedThreshold(instruction) || o.directory.isAuthorized(instruction) {
+		return false
+	}
+	o.accounts.reserveAccounts(2 * len(instruction.Legs))
+	return o.checkSettlement(instruction, o.blockTime) == types.StatusApprovalRequired
 }
 
 func (o *offsetting) drawNumber(firm types.FirmID) uint64 {
@@ -312,17 +331,15 @@ func (o *offsetting) listSelected() (selected []*offsetCandidate) {
 	return selected
 }
 
-// dropUnauthorized ends the selected instructions that fail the checks at settlement. It only drops those that can await an approval,
-// and those that exceed a daily threshold only together with older ones.
+// dropUnauthorized ends the selected instructions that fail the checks at settlement, and drops those that exceed a daily threshold
+// only together with older ones.
 func (o *offsetting) dropUnauthorized() {
 	var sums dailySums
 	for _, candidate := range o.listSelected() {
 		o.accounts.reserveAccounts(2 * len(candidate.instruction.Legs))
 		if status := o.checkSettlement(candidate.instruction, o.blockTime); status != types.StatusSettled {
 			o.dropCandidate(candidate)
-			if !o.canAwaitApproval(candidate.instruction, status) {
-				o.endCandidate(candidate, status)
-			}
+			o.endCandidate(candidate, status)
 		} else if len(o.directory.listMissingFirms(candidate.instruction, &sums)) > 0 {
 			o.dropCandidate(candidate)
 		}

@@ -68,6 +68,18 @@ func (t *ApprovalThreshold) isExceededBy(amount types.Amount) bool {
 	return t != nil && amount > t.Amount-min(t.dailySum, t.Amount)
 }
 
+// mayExceedThreshold is false only if instruction needs no second key. It counts all earlier legs, and so looks up no key.
+func (d *Directory) mayExceedThreshold(instruction *Instruction) bool {
+	var sum types.Amount
+	for index := range instruction.Legs {
+		leg := &instruction.Legs[index]
+		if sum = min(sum+leg.Amount, types.MaxAmount); d.findLimit(leg.DebitFirm, leg.getPayee(), leg.Asset).isExceededBy(sum) {
+			return true
+		}
+	}
+	return false
+}
+
 // dailySums holds the single-key debits that would settle together, by daily threshold. The directory must not change during its use.
 type dailySums map[*ApprovalThreshold]types.Amount
 

@@ -153,7 +153,7 @@ var expectedPaths = []string{
 	"affirmation approved", "affirmation insufficient_funds", "post already_exists", "post insufficient_funds", "trade payee_mismatch",
 	"cycle no_mandate", "cycle limit_exceeded", "posted_group ended as settled", "posted_group ended as expired",
 	"row ended as settled", "row ended as expired", "row ended as withdrawn", "row ended as revoked", "row ended as approval_required",
-	"row returned to the unapproved", "row ended as suspended", "row ended as unknown_account", "group ended as settled", "group ended as withdrawn", "post ended as settled",
+	"row returned to the unapproved", "row returned before offsetting", "row ended as suspended", "row ended as unknown_account", "group ended as settled", "group ended as withdrawn", "post ended as settled",
 	"trade ended as settled", "trade ended as superseded", "trade ended as expired", "trade ended as withdrawn",
 	"cycle ended as settled", "cycle ended as expired", "cycle ended as withdrawn", "cycle ended as no_mandate", "cycle ended as limit_exceeded",
 }

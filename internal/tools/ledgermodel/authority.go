@@ -107,16 +107,19 @@ func (c *Chain) countApprovals(i *instruction, firm types.FirmID) (count int) {
 }
 
 // hasAllKeys reports whether each debit without a mandate has one current key, or two above its threshold.
-func (c *Chain) hasAllKeys(i *instruction) bool {
+func (c *Chain) hasAllKeys(i *instruction) bool { return len(c.listMissingFirms(i)) == 0 }
+
+// listMissingFirms returns the firm of each debit of i that lacks a key.
+func (c *Chain) listMissingFirms(i *instruction) (missing []types.FirmID) {
 	for index, l := range i.legs {
 		if l.debit == nil || l.isMandated() {
 			continue
 		}
 		if count := c.countApprovals(i, l.debit.firm); count == 0 || (count == 1 && c.isAboveLimit(i.legs, index)) {
-			return false
+			missing = append(missing, l.debit.firm)
 		}
 	}
-	return true
+	return missing
 }
 
 // addApproval records the key of signer, and decides anew whether i is authorized.

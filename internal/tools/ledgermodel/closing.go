@@ -125,13 +125,12 @@ func (r *closingReplay) checkSettlementOrder(i *instruction, isInSet bool) {
 
 func (r *closingReplay) checkProgress() {
 	var candidates []leg
-	var lacksApproval bool
 	for _, i := range r.open {
 		if i.deadline <= r.block.Time {
 			r.fail(ProgressRule, "reference %q is open at time %d, after its deadline %d", i.legs[0].Transfer.Reference, r.block.Time, i.deadline)
 		}
 		if r.canSettle(i) && i.kind != cycleKind {
-			candidates, lacksApproval = append(candidates, i.legs...), lacksApproval || r.canAwaitApproval(i)
+			candidates = append(candidates, i.legs...)
 		}
 	}
 	if r.setLegs != nil || r.hasOffsettingFailed {
@@ -145,7 +144,7 @@ func (r *closingReplay) checkProgress() {
 			return // The set may exceed a daily threshold.
 		}
 	}
-	if len(candidates) > 0 && !lacksApproval && findShortLeg(candidates) < 0 {
+	if len(candidates) > 0 && findShortLeg(candidates) < 0 {
 		r.fail(ProgressRule, "all %d queued legs fit on their net effect, but stay open", len(candidates))
 	}
 }

@@ -19,7 +19,9 @@ func (c *Chain) StartProtocol5() {
 // voidApprovals follows a change that lets the key of signer approve, after it could not.
 func (c *Chain) voidApprovals(signer types.Signer) {
 	for _, i := range c.open {
-		i.approvals = slices.DeleteFunc(i.approvals, func(earlier types.Signer) bool { return earlier == signer })
+		if index := slices.Index(i.approvals, signer); index >= 0 {
+			i.approvals[index] = types.Signer{Firm: signer.Firm} // The zero key has no role, so the approval stays revoked.
+		}
 	}
 }
 
@@ -95,22 +97,35 @@ func (c *Chain) isBehindOlderInstruction(next *instruction) bool {
 	return false
 }
 
-// canAwaitApproval reports whether the queued i lacks only second keys, and has an id by which they can approve it.
+// canAwaitApproval reports whether the queued i is above a threshold for another reason than a revoked approval, and has an id by which
+// a second key can approve it.
 func (r *closingReplay) canAwaitApproval(i *instruction) bool {
-	return r.isProtocol5 && i.id != action.GroupID{} &&
-		slices.Equal(r.listFailures(i), []types.Status{types.StatusRevoked, types.StatusApprovalRequired}) &&
-		!slices.ContainsFunc(i.legs, func(l leg) bool { return l.debit != nil && !l.isMandated() && r.countApprovals(i, l.debit.firm) == 0 })
+	if !r.isProtocol5 || i.id == (action.GroupID{}) || !slices.Equal(r.listFailures(i), []types.Status{types.StatusRevoked, types.StatusApprovalRequired}) {
+		return false
+	}
+	missing := r.listMissingFirms(i)
+	return r.countApprovals(i, missing[0]) > 0 && !slices.ContainsFunc(i.approvals, func(signer types.Signer) bool {
+		return slices.Contains(missing, signer.Firm) && !r.HasRole(signer, types.RoleSubmit|types.RoleApprove)
+	})
 }
 
-// returnToUnapproved replays the steps of the release that have no outcome, up to the end of next, which may be nil.
-// It requires isWithinBudget.
+// returnToUnapproved replays the steps that have no outcome, up to the end of next, which may be nil: the release returns the funded
+// instructions that can await an approval, and the start of offsetting returns the others but cycles. It requires isWithinBudget.
 func (r *closingReplay) returnToUnapproved(next *instruction) {
-	for r.isProtocol5 && r.setLegs == nil && !r.hasOffsettingFailed {
-		oldest := r.findReleasable()
-		if oldest == nil || oldest == next || !r.canAwaitApproval(oldest) {
+	if !r.isProtocol5 || r.setLegs != nil || r.hasOffsettingFailed {
+		return
+	}
+	for oldest := r.findReleasable(); oldest != nil; oldest = r.findReleasable() {
+		if oldest == next || !r.canAwaitApproval(oldest) {
 			return
 		}
 		oldest.isAuthorized = false
 		r.Counts[oldest.kind+" returned to the unapproved"]++
+	}
+	for _, i := range r.open {
+		if r.canSettle(i) && i.kind != cycleKind && r.canAwaitApproval(i) {
+			i.isAuthorized = false
+			r.Counts[i.kind+" returned before offsetting"]++
+		}
 	}
 }
