@@ -7,7 +7,7 @@
 **Cause.** Each row fitted the threshold by itself, so both were queued as authorized. The release ended a row that no longer fitted.
 
 **Fix.** From protocol 5 on, the release returns such an instruction to the unapproved ones, whatever it had waited for. A second key, a changed threshold or a new day queues it again.
-Offsetting leaves it queued and out of its set, and its report names the firm that must approve.
+Offsetting at first left it queued, which [blocked other rows](unapproved-row-blocks-offsetting.md), and now returns it too.
 
 **Other attempts and limits.** [Queuing fewer rows](funded-rows-stay-queued-and-expire.md) covers the tester's steps, but not rows that compete for funds. A row that was opened while its firm had no threshold
 has no id that a key could approve, so it still ends as `approval_required`. The return has no outcome, so the ledger model follows it only while no budget can end the release.
