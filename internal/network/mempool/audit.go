@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -44,7 +43,7 @@ type audit struct {
 	// proposalTimes holds when the first block of each validator index arrived at this height.
 	proposalTimes map[uint16]time.Duration
 	offers        []offer
-	budget        ratelimit.Bucket
+	budget        offerBudget
 	// These are only for a large set. suspicionEndHeights is by firm.
 	latestStream        streamStart
 	suspicionEndHeights map[string]types.Height

@@ -118,6 +118,7 @@ type testCluster struct {
 	nodes      []*testNode
 	// dueDelay is the time from the start of a height until its block is due.
 	dueDelay time.Duration
+	protocol types.ProtocolVersion
 	// budget, unless it is 0, replaces what the nodes have measured.
 	budget types.Work
 	// isDropped, if set, selects messages to drop.
@@ -128,7 +129,7 @@ type testCluster struct {
 
 func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 	cluster := &testCluster{
-		TB: t, scheduler: simnet.NewScheduler(1), dueDelay: time.Second,
+		TB: t, scheduler: simnet.NewScheduler(1), dueDelay: time.Second, protocol: types.Protocol4,
 		validators: chaintest.NewFixture(chaintest.Options{ValidatorCount: nodeCount}).Genesis.Validators,
 	}
 	network := cluster.scheduler.NewNetwork()
@@ -162,7 +163,7 @@ func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 func (c *testCluster) getView(height types.Height) *schedule.View {
 	parameters := types.NewDefaultParameters()
 	parameters.MaxBlockWork = types.DefaultMaxBlockWork
-	return &schedule.View{Context: types.Context{Height: height}, Parameters: parameters, Validators: c.validators, Protocol: types.Protocol4}
+	return &schedule.View{Context: types.Context{Height: height}, Parameters: parameters, Validators: c.validators, Protocol: c.protocol}
 }
 
 func (c *testCluster) enterHeight(node *testNode) {

@@ -49,9 +49,10 @@ type source struct {
 	link       listLink
 	// debtBytes is what large bundles have taken beyond the source's turns.
 	debtBytes int
-	// budget limits the waste of an entrySource, and the bytes of an offerSource.
-	budget     ratelimit.Bucket
-	mutedUntil time.Duration
+	// budget limits the waste of an entrySource, and offerBudget the bytes of an offerSource.
+	budget      ratelimit.Bucket
+	offerBudget offerBudget
+	mutedUntil  time.Duration
 }
 
 // laneKey has the tree down which this node is to relay the bundles, or noTree.
@@ -217,6 +218,7 @@ func (m *Mempool) removeObsoleteItems() {
 	now := m.getNow()
 	// A running job may still mute a linked source.
 	maps.DeleteFunc(m.inbox.sources, func(key sourceKey, sender *source) bool {
-		return !sender.link.isLinked() && now >= sender.mutedUntil && sender.budget.GetRefillTime(now) == 0 && !m.config.Network.IsConnected(key.peer)
+		return !sender.link.isLinked() && now >= sender.mutedUntil && sender.budget.GetRefillTime(now) == 0 && sender.offerBudget.isFull(now) &&
+			!m.config.Network.IsConnected(key.peer)
 	})
 }

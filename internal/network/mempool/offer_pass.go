@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -90,8 +89,8 @@ func (m *Mempool) findOfferableEntry(owner *share, overdueTime time.Duration) *e
 	return nil
 }
 
-// listCandidates returns the oldest overdue bundle of each candidateKey without an offer: the least attempted first, and then the smallest.
-// It visits the streamed bundles, those in jobs, and one more for each lane.
+// listCandidates returns the oldest overdue bundle that the budget allows of each candidateKey without an offer: the least attempted
+// first, and then the smallest. It visits the streamed bundles, those in jobs, and one more for each lane.
 func (m *Mempool) listCandidates(pass *offerPass) (candidates []candidate) {
 	addItem := func(next *item) {
 		sender := next.lane.source
@@ -126,7 +125,7 @@ func (m *Mempool) listCandidates(pass *offerPass) (candidates []candidate) {
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.arrivalTime, right.arrivalTime) })
 	isListed := map[candidateKey]bool{}
 	candidates = slices.DeleteFunc(candidates, func(next candidate) bool {
-		if isListed[next.candidateKey] || pass.isOffered[next.firmKey] || next.arrivalTime > pass.overdueTime {
+		if isListed[next.candidateKey] || pass.isOffered[next.firmKey] || next.arrivalTime > pass.overdueTime || !m.hasOfferBudget(len(next.Bytes)) {
 			return true
 		}
 		isListed[next.candidateKey] = true
@@ -138,18 +137,9 @@ func (m *Mempool) listCandidates(pass *offerPass) (candidates []candidate) {
 	return candidates
 }
 
-// spendOfferBudget charges byteCount to budget, unless that is exhausted.
-func (m *Mempool) spendOfferBudget(budget *ratelimit.Bucket, byteCount int) bool {
-	if budget.GetDelay(m.getNow(), limits.OfferBurst) > 0 {
-		return false
-	}
-	budget.Spend(m.getNow(), ratelimit.GetCost(byteCount, limits.OfferBytesPerSecond))
-	return true
-}
-
 // selectCandidates returns for each source as many candidates as this node could still offer. Only an offer spends the node's budget.
 func (m *Mempool) selectCandidates(pass *offerPass) []candidate {
-	budgets, counts := map[*source]*ratelimit.Bucket{}, map[*source]int{}
+	budgets, counts := map[*source]*offerBudget{}, map[*source]int{}
 	return slices.DeleteFunc(m.listCandidates(pass), func(next candidate) bool {
 		maxCount := limits.MaxOfferedBundles - len(pass.isOffered)
 		if next.source != nil {
@@ -192,7 +182,7 @@ func (m *Mempool) runPassStep(pass *offerPass) {
 }
 
 // offerCandidates offers the first suitable one of candidates for each firmKey, and reports whether any was invalid or unsuitable.
-// Only the last bundle can exceed the burst that a proposer accepts.
+// Only the last bundle of each bucket can exceed the burst that a proposer accepts.
 func (m *Mempool) offerCandidates(pass *offerPass, candidates []candidate) (hasFailure bool) {
 	var bundles []offeredBundle
 	var encoded []broadcast.Bundle
@@ -226,7 +216,14 @@ func (m *Mempool) sendOffers(bundles []offeredBundle, encoded []broadcast.Bundle
 	}
 	proposers := slices.DeleteFunc(slices.Clone(m.proposers), func(peer transport.PeerID) bool { return !m.isLinkTimely(peer) })
 	for _, proposer := range proposers {
-		m.audit.offers = append(m.audit.offers, offer{proposer, bundles, m.view.GetHeight(), m.getNow() + m.getOfferLead(proposer, byteCount), m.isOfferSent(proposer)})
+		// The proposer pulls these bundles after those of the earlier offers, which may be large.
+		dueTime := m.getNow() + m.getOfferLead(proposer, byteCount)
+		for _, earlier := range m.audit.offers {
+			if earlier.proposer == proposer {
+				dueTime = max(dueTime, earlier.dueTime)
+			}
+		}
+		m.audit.offers = append(m.audit.offers, offer{proposer, bundles, m.view.GetHeight(), dueTime, m.isOfferSent(proposer)})
 	}
 	if proposers = slices.DeleteFunc(proposers, func(peer transport.PeerID) bool { return !m.isOfferSent(peer) }); len(proposers) == 0 && m.isLargeSet() {
 		return

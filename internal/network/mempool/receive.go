@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -81,10 +80,9 @@ func (m *Mempool) HandleOfferedBundles(peer transport.PeerID, bundles []broadcas
 	defer m.mutex.Unlock()
 	sender := m.getSource(peer, offerSource)
 	for _, bundle := range bundles {
-		if sender.isThrottled(m.getNow()) || sender.budget.GetDelay(m.getNow(), limits.AcceptedOfferBurst) > 0 {
-			break
+		if sender.isThrottled(m.getNow()) || !m.spendAcceptedOfferBudget(sender, len(bundle.Bytes)) {
+			continue
 		}
-		sender.budget.Spend(m.getNow(), ratelimit.GetCost(len(bundle.Bytes), limits.AcceptedOfferBytesPerSecond))
 		if known := m.store.entries[bundle.Key]; known != nil {
 			m.markOffered(known)
 		} else {
