@@ -76,7 +76,7 @@ Wrong guess: saving the pace's tokens for the early cut after two censors. It ch
 ## Limits
 
 A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only bundles with a near deadline, or with any deadline after round 0, which honest proposers may defer.
-Nor is one that fills `max_block_work` with new batches.
+Nor is one that fills `max_block_work` with new batches (`full-block-hides-censorship`).
 An offer counts for two heights, so with a block interval below about 200 ms it probably binds nobody. That was not measured.
 
 ## The second censor in a row
@@ -102,3 +102,31 @@ A pass gives up on a source after 8 invalid bundles. So a faulty root that puts 
 The number of firms is still read after the block. It only grows, so the voter's share is never above the proposer's.
 
 With the command of the first table, seeds 1 to 3 have the same p99 before and after: 1.95, 1.94 and 1.95 s. 3,500 simulator seeds pass.
+
+## A budget for small offers
+
+One bucket paid for all offers, so [one large offer suspended the audit](bugs/large-offer-suspends-omission-audit.md) for every firm. Now bundles of up to 16 KiB have a second bucket with the same rate.
+16 KiB is what a bucket refills between two passes, so its debt is over by the next pass, which takes the smallest bundles first.
+
+The constraint is that an honest proposer accepts every offer that binds it. The bundle's size alone selects the bucket, so both sides agree. A proposer of 0.5.0 has one bucket, and drops a small offer for 6 s after one of 500 kB.
+So a voter uses the second bucket only from protocol 5 on, where no such proposer exists. A small offer can now follow a large one that is still being pulled, so it is not due before that one.
+
+| Rejected, by reasoning and without a measurement | Why |
+|---|---|
+| Charge only the bytes that a proposer pulls | A censor pulls everything |
+| Offer no bundle above the burst | Large batches could always be censored |
+| A bucket for each firm | When an overload starts, every voter would verify and offer 40 large bundles at once |
+| Pay from whichever bucket has tokens | The proposer's buckets are larger, so it would choose differently, and could drop a binding offer |
+| Ask the proposer for its release | A censor claims 0.5.0 |
+
+**Still open:** `large-offer-hides-omitted-large-bundle`. More size classes would not close it, since the censor chooses the size of its backlog. Many faulty firms can also spend the small bucket on bundles just below the victim's size. That was not tested.
+
+On real processes the censor had 7 empty blocks and no demotion before, and was demoted after 1 with the change. The risk was that more offers get busy honest proposers reported.
+`simulate-load --network global --validators 16 --validators-per-machine 4 --cores 1 --duration 20s --quiet-rate 200 --rate 100000`, seeds 1 to 6, with a line printed for each report:
+
+| | Reports | Thousands of transfers a second | The quiet firm's p99, s | Lost rounds |
+|---|---|---|---|---|
+| Before | 0 | 20.4, 20.2, 19.8, 19.6, 21.0, 19.8 | 2.9, 4.0, 3.2, 3.3, 3.5, 2.6 | 1 |
+| After | 0 | 18.1, 20.3, 19.9, 20.7, 20.7, 19.6 | 3.6, 3.3, 2.5, 2.9, 3.6, 2.2 | 2 |
+
+Seed 1 on the local network had no report either, with or without admission. With admission, its quiet firm's p99 was unconfirmed both before and after.

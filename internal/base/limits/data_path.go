@@ -31,7 +31,7 @@ const (
 const (
 	// MaxOfferedBundles bounds the offer of one height.
 	MaxOfferedBundles = 64
-	// A validator offers OfferBytesPerSecond, in bursts of OfferBurst and one bundle.
+	// A validator offers OfferBytesPerSecond, in bursts of OfferBurst and one bundle, of small bundles and again of large ones.
 	OfferBytesPerSecond = 32 << 10
 	OfferBurst          = time.Second
 	// A proposer accepts more than that, so that offers which a link has delayed still fit.
