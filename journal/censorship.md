@@ -121,7 +121,7 @@ So a voter uses the second bucket only from protocol 5 on, where no such propose
 
 **Still open:** `large-offer-hides-omitted-large-bundle`. More size classes would not close it, since the censor chooses the size of its backlog. Many faulty firms can also spend the small bucket on bundles just below the victim's size. That was not tested.
 
-On real processes the censor had 7 empty blocks and no demotion before, and was demoted after 1 with the change. The risk was that more offers get busy honest proposers reported.
+On real processes the censor had 7 empty blocks and no demotion before, and was demoted after 1, 1 and 2 in three runs with the change. The risk was that more offers get busy honest proposers reported.
 `simulate-load --network global --validators 16 --validators-per-machine 4 --cores 1 --duration 20s --quiet-rate 200 --rate 100000`, seeds 1 to 6, with a line printed for each report:
 
 | | Reports | Thousands of transfers a second | The quiet firm's p99, s | Lost rounds |
