@@ -184,7 +184,10 @@ void test("a proof that conflicts with two earlier receipts is a fork, and a rep
   await addPayments("paid-at-2", "first-leg-at-4");
   await waitForResult("Not checked yet");
   await addVectors("evidence/genesis.json");
-  assert.match(await waitForResult("Of 2 files, 1 settled leg has no file"), /a receipt of height 2 or a commit proof of height 3/);
+  assert.match(
+    await waitForResult("Of 2 files, 1 settled leg has no file"),
+    /a receipt of height 2 or a commit proof of height 3/,
+  );
   await addPayments("other-branch-commit-at-4");
   assert.match(await waitForResult("Conflict proven: 1 fork"), /Fork at height 4: first-leg-at-4.json against other-branch/);
   await addPayments("paid-at-5");
