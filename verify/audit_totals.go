@@ -80,8 +80,10 @@ func (r *AuditReport) removeEarlierStages(outcomes []*provenOutcome) []*provenOu
 // countLeg adds a settled outcome of a group, a trade or a cycle. hasGroup holds the first position of each group so far.
 func (r *AuditReport) countLeg(proven *provenOutcome, hasGroup map[branchPosition]bool) {
 	outcome, start := &proven.outcome, proven.position
-	if outcome.Kind != types.TransferOutcome && outcome.Kind != types.ReferenceOutcome {
+	if outcome.Kind == types.CreditOutcome || outcome.Kind == types.DebitOutcome {
 		r.CyclePositionCount++
+	}
+	if outcome.Kind != types.TransferOutcome && outcome.Kind != types.ReferenceOutcome {
 		return
 	}
 	if start.Index -= uint32(outcome.GroupIndex); !hasGroup[start] {

@@ -89,8 +89,9 @@ function countOmittedLegs(receipts: readonly ProvenReceipt[]): Pick<AuditReport,
   const missingCount = groupByKey(legs, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index - outcome.group_index}`)
     .map((group) => Number(group[0].outcome.group_size) - group.filter(({ outcome }) => outcome.kind === "transfer").length)
     .reduce((sum, count) => sum + count, 0);
+  const positions = grouped.filter(({ outcome }) => outcome.kind === "credit" || outcome.kind === "debit");
   const omitZero = (count: number) => (count === 0 ? undefined : count);
-  return { missing_leg_count: omitZero(missingCount), cycle_position_count: omitZero(grouped.length - legs.length) };
+  return { missing_leg_count: omitZero(missingCount), cycle_position_count: omitZero(positions.length) };
 }
 
 /** Maps each waiting or pending receipt to the first receipt of its end, if there is one. */
