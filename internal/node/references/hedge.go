@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -32,6 +33,9 @@ func (s *Service) getTransferTime(last *lookup) time.Duration {
 // wave is the validators that a lookup has asked at one time.
 type wave struct {
 	validators []*types.Validator
+	// measured are the validators whose responses show the rate of the uplink: those at other sites, or all if there are none.
+	measured []*types.Validator
+	isRemote bool
 	// The requests have left by transferEndTime. A validator then has delay.
 	sendTime, transferEndTime time.Time
 	delay                     time.Duration
@@ -40,6 +44,13 @@ type wave struct {
 
 func (s *Service) sendWave(open *lookup, count *responders, validators []*types.Validator) *wave {
 	sent := &wave{validators: validators, sendTime: time.Now()}
+	sent.measured = slices.DeleteFunc(slices.Clone(validators), func(validator *types.Validator) bool {
+		roundTrip, _ := transport.RemoveQuorumDelay(s.config.Network).GetRoundTrip(validator.NodeKey)
+		return roundTrip < nearTolerance
+	})
+	if sent.isRemote = len(sent.measured) > 0; !sent.isRemote {
+		sent.measured = validators
+	}
 	s.mutex.Lock()
 	open.latePeerCount = len(open.unansweredPeers)
 	for _, validator := range validators {
@@ -47,8 +58,8 @@ func (s *Service) sendWave(open *lookup, count *responders, validators []*types.
 	}
 	s.mutex.Unlock()
 	sent.transferEndTime = sent.sendTime.Add(s.getTransferTime(open))
-	if open.copyTime > 0 {
-		sent.limitTransferTime(open.copyTime * time.Duration(len(validators)))
+	if open.copyTime > 0 && (open.isCopyTimeRemote || !sent.isRemote) {
+		sent.limitTransferTime(open.copyTime * time.Duration(len(sent.measured)))
 	}
 	for _, validator := range validators {
 		count.addRequest(validator.Firm)
@@ -70,14 +81,14 @@ func (w *wave) limitTransferTime(remainingTime time.Duration) {
 	}
 }
 
-// addResponse measures the uplink once a third of the validators have responded. Fewer may all be on this machine.
+// addResponse measures the uplink once a third of the measured validators have responded. Fewer may all be on this machine.
 func (w *wave) addResponse(open *lookup, received response) {
-	if !slices.ContainsFunc(w.validators, func(validator *types.Validator) bool { return validator.NodeKey == received.peer }) {
+	if !slices.ContainsFunc(w.measured, func(validator *types.Validator) bool { return validator.NodeKey == received.peer }) {
 		return
 	}
-	if w.responseCount++; w.responseCount > 1 && 3*w.responseCount >= len(w.validators) {
-		open.copyTime = max(time.Since(w.sendTime)/time.Duration(w.responseCount), 1)
-		w.limitTransferTime(open.copyTime * time.Duration(len(w.validators)-w.responseCount))
+	if w.responseCount++; w.responseCount > 1 && 3*w.responseCount >= len(w.measured) {
+		open.copyTime, open.isCopyTimeRemote = max(time.Since(w.sendTime)/time.Duration(w.responseCount), 1), w.isRemote
+		w.limitTransferTime(open.copyTime * time.Duration(len(w.measured)-w.responseCount))
 	}
 }
 

@@ -40,3 +40,24 @@ func TestLargeRequestIsRepeatedOnlyForSilentWitnesses(t *testing.T) {
 		})
 	}
 }
+
+func TestAnswersFromTheOwnSiteDoNotMakeRemoteWitnessesLate(t *testing.T) {
+	const firmCount, witnessCount, transferTime = 40, 15, 2 * time.Second
+	queries := make([]types.ReferenceQuery, maxRequestQueries)
+	for index := range queries {
+		queries[index].Reference = fmt.Sprintf("%060d", index)
+	}
+	scripts := map[types.FirmID]script{}
+	for firm := types.FirmID(1); firm < firmCount; firm++ {
+		if scripts[firm] = (script{kind: answerKind, delay: transferTime, roundTrip: 40 * time.Millisecond}); firm%4 == 0 {
+			scripts[firm] = script{kind: answerKind, delay: time.Millisecond}
+		}
+	}
+	network := newScriptedNetworkOfFirms(firmCount, firmCount, scripts)
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := network.service.FetchUses(t.Context(), 0, queries, 10); err != nil || network.requestCount > witnessCount {
+			t.Errorf("%d requests and the error %v, expected at most %d and none", network.requestCount, err, witnessCount)
+		}
+		time.Sleep(transferTime)
+	})
+}

@@ -31,8 +31,9 @@ type lookup struct {
 	unansweredPeers map[transport.PeerID]string
 	// latePeerCount of them were asked before the latest wave.
 	latePeerCount int
-	// copyTime is the measured time that one copy of payload takes to leave, or 0.
-	copyTime time.Duration
+	// copyTime is the measured time that one copy of payload takes to leave, or 0. isCopyTimeRemote says that the copies went to other sites.
+	copyTime         time.Duration
+	isCopyTimeRemote bool
 	// responses has room for one of each candidate.
 	responses chan response
 }

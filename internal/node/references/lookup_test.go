@@ -26,9 +26,10 @@ var (
 
 // script is how every node of a firm responds. A firm without one is disconnected.
 type script struct {
-	kind  messageKind
-	use   Use
-	delay time.Duration
+	roundTrip time.Duration
+	kind      messageKind
+	use       Use
+	delay     time.Duration
 }
 
 var (
@@ -154,5 +155,5 @@ func TestTwoNodesOfOneOtherFirmDoNotDecideEvenWithOverAThirdOfThePower(t *testin
 }
 
 func (n *scriptedNetwork) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
-	return 0, n.IsConnected(peer)
+	return n.scripts[peer].roundTrip, n.IsConnected(peer)
 }
