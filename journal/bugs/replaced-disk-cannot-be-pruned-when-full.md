@@ -8,7 +8,9 @@
 
 **Fix.** After each compacted file, the store seals the active one and repeats the removal, with the same records and syncs as an ordinary rotation and prune step.
 
-**Cost.** One short log file and two more syncs for each compacted file. Only a backfilled log has those. The copies of one file can still exceed the reserve, at up to 96 MiB against 64;
-by reading, that needs a file that is more than half new blocks, and nothing else to prune. It was not run at the default sizes.
+**Cost.** One short log file and two more syncs for each compacted file. Only a backfilled log has those.
+
+**Still open.** The case held in one run, and failed in a second on an overloaded machine, where the log grew from 70 to 76 MiB. The likely cause is that the copies of one file exceed the reserve, which by default allows 64 MiB against up to 96. `TestDiskWithoutSpaceForCopiesIsPruned` shows that, and is expected to fail.
+Not tried: a reserve of one whole log file, or no compaction without space for it. It was not run at the default sizes.
 
 **Test.** `TestCompactedSegmentIsRemovedWithoutFurtherHeights`; `TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights` covers the new writes.

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -90,6 +92,19 @@ func TestCompactedSegmentIsRemovedWithoutFurtherHeights(t *testing.T) {
 	if usedBytes := fileSystem.GetUsedBytes(); usedBytes > initialBytes*3/5 {
 		t.Fatalf("the log has %d bytes for 10 heights, and had %d for 50", usedBytes, initialBytes)
 	}
+}
+
+func TestDiskWithoutSpaceForCopiesIsPruned(t *testing.T) {
+	fileSystem, store := createBackfilledLog(t)
+	fileSystem.SetCapacity(fileSystem.GetUsedBytes() + smallSegmentBytes/16)
+	var err error
+	for lastHeight := types.Height(4); lastHeight <= 40 && err == nil; lastHeight += 4 {
+		err = store.Prune(lastHeight)
+	}
+	if err != nil {
+		requireError(t, err, syscall.ENOSPC)
+	}
+	knownissue.ExpectFailure(t, "replaced-disk-cannot-be-pruned-when-full", err)
 }
 
 func TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights(t *testing.T) {
