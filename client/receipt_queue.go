@@ -131,7 +131,8 @@ func (c *Client) fetchReceipts(startTime time.Time, f *firm, rows []*row) []Resu
 		err = c.requestReceipts(deadline, f, taken)
 	}
 	if c.receipts.slots.Release(int64(slotCount)); err != nil {
-		c.retryReceipts(deadline, f, taken, err)
+		// The client verifies one response at a time, so the requests that succeeded during the first pass were ahead of it too.
+		c.retryReceipts(slices.MaxFunc([]time.Time{deadline, c.receipts.getProgressTime().Add(c.options.Timeout)}, time.Time.Compare), f, taken, err)
 	}
 	close(done)
 	results := make([]Result, len(own))
@@ -140,6 +141,12 @@ func (c *Client) fetchReceipts(startTime time.Time, f *firm, rows []*row) []Resu
 		results[index] = queued.result
 	}
 	return results
+}
+
+func (q *receiptQueue) getProgressTime() time.Time {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.progressTime
 }
 
 func countReceiptSlots(rowCount int) int { return (rowCount + receiptSlotRows - 1) / receiptSlotRows }

@@ -90,6 +90,32 @@ func TestRerunFinishesIfItsReceiptsTakeLongerThanTheTimeout(t *testing.T) {
 	f.requireStatus(client.StatusSettled, slices.Concat(results...)...)
 }
 
+func TestRequestThatOthersOvertakeUntilItsTimeoutIsRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const timeout = 8 * time.Second
+	f := newFixture(t, longWindow)
+	rows := newRows(0, "row-", 2)
+	f.appendPaidRows(rows)
+	var firstRequestTime atomic.Pointer[time.Time]
+	var delayedHeight atomic.Uint64
+	f.setFaults(nodeFaults{checkReceiptRequest: func(request *zuvarov1.GetReceiptsRequest) error {
+		firstRequestTime.CompareAndSwap(nil, new(time.Now()))
+		height := request.GetPositions()[0].GetHeight()
+		if delayedHeight.CompareAndSwap(0, height); height == delayedHeight.Load() {
+			time.Sleep(time.Until(firstRequestTime.Load().Add(timeout)))
+		}
+		return nil
+	}})
+	c := f.openClient(f.newConfig(0), client.Options{Timeout: timeout, HedgeDelay: time.Hour, Linger: time.Microsecond, MaxLinger: time.Microsecond})
+	first := f.submitEach(c, rows[:1])
+	f.waitUntil(func() bool { return firstRequestTime.Load() != nil })
+	time.Sleep(timeout * 3 / 4)
+	second := f.submitEach(c, rows[1:])
+	f.flush(c)
+	f.requireStatus(client.StatusSettled, slices.Concat(first, second)...)
+}
+
 // submitAsSeparateJobs submits each row once the check of the one before has started.
 func (f *fixture) submitAsSeparateJobs(c *client.Client, rows []client.Transfer) (results [][]client.Result) {
 	for index := range rows {
