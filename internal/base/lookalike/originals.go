@@ -12,6 +12,9 @@ import (
 // maxKeptSymbols is the number of symbols at each end of an original, as in #1234, that ListOriginals finds beside a note.
 const maxKeptSymbols = 2
 
+// maxSearchedBytes exceeds the length of a valid reference. It bounds a search whose time is cubic in the number of words.
+const maxSearchedBytes = 128
+
 // statusWords make any text around them a note, even without a space or with a date.
 var statusWords = strings.Fields(`paid done ok sent settled booked hold held skip void cancelled canceled old dup
 	bezahlt erledigt payé paye pagado pagato pago betaald x`)
@@ -79,6 +82,9 @@ func NewOriginalFinder(references iter.Seq[string]) OriginalFinder {
 // their lookalikes. It leaves out what continues a series: RENT-7 is no original of RENT-70, RENT-7/2 or RENT-7 Feb.
 // It is no consensus rule.
 func (f OriginalFinder) ListOriginals(reference string) []string {
+	if len(reference) > maxSearchedBytes {
+		return nil
+	}
 	originals := appendUnmarkedTexts(nil, reference)
 	for _, text := range originals {
 		// A spreadsheet converts only a whole cell, so a date after a description, as in "Salary Smith 2027-02-01", is as typed.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +101,12 @@ func TestReferencesWithNamesHaveFewOriginals(t *testing.T) {
 		if originals := lookalike.NewOriginalFinder(slices.Values(references)).ListOriginals(references[0]); len(originals) > 10 {
 			t.Errorf("%q has %d originals, expected at most 10", references[0], len(originals))
 		}
+	}
+}
+
+func TestTextThatIsLongerThanAnyReferenceIsNotSearched(t *testing.T) {
+	if originals := (lookalike.OriginalFinder{}).ListOriginals(strings.Repeat("paid 1 ", 20)); len(originals) != 0 {
+		t.Errorf("a text of 140 bytes has %d originals, expected none", len(originals))
 	}
 }
 
