@@ -28,3 +28,19 @@ The ledger records a payment's accounts, amount, `EndToEndId` and message hash, 
 
 The first idea was `AM05` for every difference. But a cover repeats its payment under another `EndToEndId` and is paid, and a rebuilt return is paid too: a back office that books their rejection may pay again.
 Refusing every return without `RtrId` would refuse the public CBPR+ sample.
+
+## Records
+
+A request can differ from the payment in nothing but `OrgnlMsgId` or the creditor, and the gateway has no state.
+
+| Option | Verdict |
+|---|---|
+| A new optional field with a digest of both | Rejected: verifiers of 0.5.0 could not read the receipts of an upgraded chain |
+| Put that digest into `message_hash` or `end_to_end_id` | Rejected: payees compare those with the message |
+| Require the amount and the payee in every request | Rejected: it refuses the documented example, although nearly every UETR has one message |
+| Record the `MsgId` of every message | Rejected: a further signature for each ordinary payment, and older payments have no record |
+| Refuse every request that names another firm as creditor | [Tried](bugs/payment-through-intermediary-cannot-be-cancelled.md): a payment through an intermediary could not be recalled |
+| Record only the two rare facts: a rejection, and a creditor behind the payee | Chosen. An ordinary payment costs nothing more |
+
+A record is a used reference: a cancellation of itself, which has the status `not_found`. It needs no new rule of the ledger, and a repeat stores nothing.
+A rejection has one record with its `MsgId`, so that a request for the first message still works, and one without, for a request that names no message.

@@ -3,5 +3,5 @@
 - **Found by** a model tester of these fixes.
 - **Symptom.** A camt.056 that copied the payment's own `Cdtr`, a third firm, got `RJCR`, and the payment settled. Release 0.5.0 cancelled it.
 - **Cause.** [The comparison of payees](request-ignores-other-payee.md) took the creditor for the payee.
-- **Fix.** A cancellation compares only its assignee. The ledger does not record the creditor, so a request that differs from the payment only there cannot be told from this one. It cancels, which moves no money, and a recalled payment that settles does.
+- **Fix.** At first a cancellation compared only its assignee. Now the creditor of such a payment is [recorded](../gateway-answers.md#records), and a request that names it cancels.
 - **Test.** `TestGatewayAnswersOnlyAboutThePaymentThatIsNamed`.

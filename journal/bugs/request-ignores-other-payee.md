@@ -1,7 +1,9 @@
 # A request was applied to a payment to another firm
 
-- **Found by** a model tester of these fixes.
-- **Symptom.** After a correction of only the payee under a used UETR, a pacs.028 got `ACCC`, and a camt.056 cancelled the first payment.
-- **Cause.** The fix of [request-ignores-original-payment](request-ignores-original-payment.md) read no agent, on the guess that a request does not name the payee. Several of its elements can.
-- **Fix.** If a request names other firms of the ledger by BIC, and not the one that was paid, its identity is uncertain. One that names the payee too is accepted, because a creditor's agent can be behind an intermediary. A payee from the agents file has no firm on the ledger, and is not compared. **Open:** a camt.056 that differs only in its creditor still cancels, because [refusing it was worse](payment-through-intermediary-cannot-be-cancelled.md).
+- **Found by** a model tester of the gateway's fixes.
+- **Symptom.** After a correction of only the payee under a used UETR, a pacs.028 got `ACCC`, and a camt.056 for the rejected message cancelled the first payment.
+- **Cause.** The ledger has neither the `MsgId` nor the creditor of a payment, and a rejection left no trace. A request that stated only those could not be compared, and was applied to whatever had the UETR.
+- **Fix.** A rejection is [recorded on the ledger](../gateway-answers.md#records) before it is answered, by the gateway and by `transfer submit`. So is a creditor behind the payee of a waiting payment. A request that does not state the amount and the payee is compared with those records, and refused if it can mean another transaction. Agents from the agents file, and member ids, are compared too.
+- **Cost.** `AM05` takes one more block and two actions. Such a request takes one more lookup, which needs a current height. Not timed.
+- **Limit.** A message that no gateway has processed leaves no record. A request for it that contradicts nothing means the payment that has its UETR.
 - **Test.** `TestGatewayAnswersOnlyAboutThePaymentThatIsNamed`.

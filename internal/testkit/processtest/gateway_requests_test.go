@@ -1,16 +1,15 @@
 package processtest
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -65,7 +64,7 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherAmount)), "<TxSts>RJCT<", "AM05")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherID)), "<TxSts>PDNG<", "INV-1001")
 	const payee, otherPayee = "<InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>", "<OrgnlTxRef><CdtrAgt><FinInstnId><BICFI>CCCCDEFF</BICFI></FinInstnId></CdtrAgt></OrgnlTxRef>"
-	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherPayee)), "<TxSts>PDNG<", "BBBBUS33XXX")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherPayee)), "<TxSts>PDNG<", "CCCCDEFFXXX")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, payee+otherPayee)), "<TxSts>ACCC<")
 	g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), "<Assgne><Agt><FinInstnId><BICFI>CCCCDEFF</BICFI></FinInstnId></Agt></Assgne>")), "other_payment")
 	expectCount(g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), otherAmount)+formatOriginal(getUETR(2), otherID)), "<Conf>RJCR<"), "other_payment", 2)
@@ -75,12 +74,37 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	expectCount(g.expectAnswer(path, formatStatusRequest(originals)), "DS02", paymentCount-1)
 
 	// The payment has the payee as its creditor, and the request another firm.
-	g.expectAnswer(path, strings.NewReplacer(gatewaySampleUETR, getUETR(paymentCount), "1250.00", "9000000", "<NbOfTxs>", expiry+"<NbOfTxs>").Replace(sample), "waiting for funds")
-	var violation error
-	if strings.Contains(g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(paymentCount), otherPayee)), "200 OK"), "ACCR") {
-		violation = errors.New("a request about a payment to another creditor has cancelled this one")
+	formatWaitingPayment := func(index int, replacements ...string) string {
+		return strings.NewReplacer(append(replacements, gatewaySampleUETR, getUETR(paymentCount+index), "1250.00", "9000000", "<NbOfTxs>", expiry+"<NbOfTxs>")...).Replace(sample)
 	}
-	knownissue.ExpectFailure(t, "request-ignores-other-payee", violation)
+	expectCancellation := func(index int, elements string, expected ...string) {
+		t.Helper()
+		g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(paymentCount+index), elements)), expected...)
+	}
+	g.expectAnswer(path, formatWaitingPayment(0), "waiting for funds")
+	expectCancellation(0, otherPayee, "other_payment", "CCCCDEFFXXX")
+	// That firm is the creditor of this payment, behind its payee.
+	g.expectAnswer(path, formatWaitingPayment(1, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF"), "waiting for funds")
+	expectCancellation(1, otherPayee, "<TxCxlSts>ACCR<")
+
+	// A second message for another payee is rejected, by a gateway or as a file. Another gateway gets the requests.
+	devnettest.Run(t, 0, "account", "set-default", "301", "--firm", "firm02", "--devnet", cluster.Directory)
+	formatMessageID := func(id string) string {
+		return "<OrgnlGrpInf><OrgnlMsgId>" + id + "</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
+	}
+	const amount, assignee = `<OrgnlIntrBkSttlmAmt Ccy="USD">9000000</OrgnlIntrBkSttlmAmt>`, "<Assgne><Agt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></Agt></Assgne>"
+	startGateway(t, cluster.Directory, "firm00").expectAnswer(path, formatWaitingPayment(0, "MSG-1", "MSG-2", "BBBBUS33", "CCCCDEFF"), "AM05")
+	g.expectAnswer(path, formatWaitingPayment(2), "waiting for funds")
+	filePath := filepath.Join(t.TempDir(), "second.xml")
+	requireNoError(t, os.WriteFile(filePath, []byte(formatWaitingPayment(2, "MSG-1", "MSG-2", "BBBBUS33", "CCCCDEFF")), 0o600))
+	devnettest.Run(t, 1, "transfer", "submit", filePath, "--devnet", cluster.Directory)
+	for index, firstPayment := range map[int]string{0: formatMessageID("MSG-1"), 2: amount + assignee} {
+		for _, elements := range []string{"", amount, assignee, formatMessageID("MSG-2") + amount, formatMessageID("NONREF")} {
+			expectCancellation(index, elements, "other_payment", "rejected")
+		}
+		g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+index), formatMessageID("MSG-2"))), "<TxSts>PDNG<", "rejected")
+		expectCancellation(index, firstPayment, "<TxCxlSts>ACCR<")
+	}
 
 	unnamedReturn := strings.NewReplacer("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "", "</PmtId>", "",
 		"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(sample)

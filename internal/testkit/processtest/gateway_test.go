@@ -120,8 +120,10 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 	payer.expectAnswer(messagesPath, statusRequest, "<TxSts>PDNG<")
 	payer.expectAnswer(messagesPath, editSample("pacs.009", "pacs.008", "FICdtTrf", "FIToFICstmrCdtTrf"), "<TxSts>ACCC<")
 	payer.expectAnswer(messagesPath, editSample("MSG-1", "MSG-2"), "<TxSts>ACCC<")
-	payer.expectAnswer(messagesPath, editSample("1250.00", "1250.01"), "<TxSts>RJCT<", "AM05", "already used")
-	payer.expectAnswer(messagesPath, statusRequest, "<TxSts>ACCC<", `Ccy="USD">1250.00<`)
+	payer.expectAnswer(messagesPath, editSample("MSG-1", "MSG-3", "1250.00", "1250.01"), "<TxSts>RJCT<", "AM05", "already used")
+	payer.expectAnswer(messagesPath, statusRequest, "<TxSts>PDNG<", "rejected")
+	const firstMessage = "</GrpHdr><OrgnlGrpInf><OrgnlMsgId>MSG-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
+	payer.expectAnswer(messagesPath, strings.Replace(statusRequest, "</GrpHdr>", firstMessage, 1), "<TxSts>ACCC<", `Ccy="USD">1250.00<`)
 	devnettest.Run(t, 0, "transfer", "submit", gatewaySamplePath, "--agents", gatewayAgentsPath, "--devnet", cluster.Directory)
 	payer.expectAnswer(messagesPath, editSample(gatewaySampleUETR, getUETR(paymentCount), "1250.00", "9000000"), "<TxSts>RJCT<", "AM04")
 

@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 )
 
@@ -48,10 +46,11 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 	ctx, answer := request.Context(), response{contentType: xmlType}
 	switch message.Purpose {
 	case iso20022.StatusPurpose, iso20022.CancellationPurpose:
-		payments, err := g.findRequestedPayments(ctx, message)
+		directory, err := g.getDirectory(ctx, time.Time{})
 		if err != nil {
 			return response{}, err
 		}
+		payments := message.FindPayments(ctx, g.Client, g.Firm, directory)
 		if message.Purpose == iso20022.StatusPurpose {
 			answer.body = message.EncodeStatusReport(payments, time.Now())
 		} else {
@@ -68,19 +67,4 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 		answer.body = message.EncodeStatusReport(results, time.Now())
 	}
 	return answer, nil
-}
-
-// findRequestedPayments returns the result of the payment that each transaction of a request describes.
-func (g *gateway) findRequestedPayments(ctx context.Context, message *iso20022.Message) ([]client.Result, error) {
-	directory, err := g.getDirectory(ctx, time.Time{})
-	if err != nil {
-		return nil, err
-	}
-	references := make([]string, len(message.Transactions))
-	for index := range references {
-		references[index] = message.Transactions[index].Reference
-	}
-	payments := g.Client.GetTransfers(ctx, g.Firm, references)
-	message.CompareRequests(payments, directory.Firms)
-	return payments, nil
 }

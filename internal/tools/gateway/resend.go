@@ -31,6 +31,8 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	for index := range results {
 		results[index] = iso20022.CheckReturnIdentity(&transfers[index], results[index])
 	}
+	// prepareTransfers has fetched a directory. Each result has its own error.
+	_ = message.WriteRecords(ctx, g.Client, &g.directory.latest.Load().Directory, results)
 	return results, nil
 }
 

@@ -1,11 +1,9 @@
 package iso20022
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -40,19 +38,6 @@ func CheckReturnIdentity(transfer *types.Transfer, result client.Result) client.
 		"%w: another message has returned that amount without RtrId, with the status %s; if this is a further return, give it an RtrId", errUncertainIdentity, result.Status)}
 }
 
-// CompareRequests replaces each of payments, which are the results of the references of the request m, by a refusal
-// if its transaction describes another payment than the one that has used the reference.
-func (m *Message) CompareRequests(payments []client.Result, firms []client.Firm) {
-	for index := range payments {
-		if outcome := payments[index].GetOutcome(); outcome != nil && outcome.Action == nil {
-			t := &m.Transactions[index]
-			if err := cmp.Or(t.compareRequest(&outcome.Transfer, m.Purpose), t.comparePayee(outcome, m.assignee.bic, firms)); err != nil {
-				payments[index] = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w; that use has the status %s", err, payments[index].Status)}
-			}
-		}
-	}
-}
-
 func (t *Transaction) compareRequest(used *types.Transfer, purpose Purpose) error {
 	_, isReturn := findUETR(t.Reference)
 	if t.amount != "" {
@@ -77,20 +62,4 @@ func (t *Transaction) compareRequest(used *types.Transfer, purpose Purpose) erro
 		return fmt.Errorf("%w: a return without RtrId is known only by its bytes, so send the pacs.004 again unchanged", errUncertainIdentity)
 	}
 	return nil
-}
-
-// comparePayee fails if the request names other firms of the ledger, and not the one that used pays. They may be further agents of that payment.
-func (t *Transaction) comparePayee(used *types.Outcome, assignee string, firms []client.Firm) error {
-	payee := used.Transfer.Options.GetFields().CreditFirm
-	if payee == nil || int(*payee) >= len(firms) {
-		return nil
-	}
-	isNamed := func(firm client.Firm) bool {
-		return firm.BIC != "" && (firm.BIC == assignee || slices.Contains(t.namedAgents, firm.BIC))
-	}
-	other := slices.IndexFunc(firms, func(firm client.Firm) bool { return firm.ID != used.Firm && isNamed(firm) })
-	if other < 0 || isNamed(firms[*payee]) {
-		return nil
-	}
-	return fmt.Errorf("%w: the request names the agent %s, but the UETR was used to pay %s", errUncertainIdentity, firms[other].BIC, firms[*payee].BIC)
 }

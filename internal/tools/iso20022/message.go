@@ -64,6 +64,8 @@ type Message struct {
 	hash types.Hash
 	// assigner and assignee are the parties of a request.
 	assigner, assignee party
+	// assigneeName is the agent to which a request is addressed, as the directory names it, or empty.
+	assigneeName string
 }
 
 // Transaction is one payment, return or request of a message.
@@ -83,8 +85,8 @@ type Transaction struct {
 	// date is IntrBkSttlmDt, and deadline the earliest of the expiry and the times of SttlmTmReq. Either may be zero.
 	date     string
 	deadline time.Time
-	// namedAgents are the BICs of a request that can be that of the payee.
-	namedAgents []string
+	// assignees are the agents to which the transaction of a request is addressed, and creditors those that are its creditor or that one's agent.
+	assignees, creditors []string
 	// investigation is the case of a cancellation request, or zero.
 	investigation investigation
 }
@@ -195,7 +197,7 @@ func (r *messageReader) readTransactions(message *Message) {
 	var defaults Transaction
 	if r.purpose == StatusPurpose {
 		r.readOriginalMessage(r.findElement(r.root, "OrgnlGrpInf"), &defaults)
-		message.assignee.bic = normalizeAgent(r.readText(r.header, "InstdAgt/FinInstnId/BICFI", maxIDLength))
+		message.assigneeName = cmp.Or(r.listAgentNames(r.header, "InstdAgt")...)
 	} else {
 		defaults.originalID, defaults.originalDefinition = message.ID, message.Definition
 		r.checkSettlementMethod()
@@ -262,16 +264,8 @@ func (r *messageReader) readRequest(e *element, transaction *Transaction) {
 	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
 		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
 	}
-	paths := []string{"InstdAgt", "Assgne/Agt"}
-	// The creditor can be behind the payee. That may leave a status uncertain, but must not prevent a cancellation.
-	if r.purpose == StatusPurpose {
-		paths = append(paths, "OrgnlTxRef/CdtrAgt", "OrgnlTxRef/Cdtr/Agt")
-	}
-	for _, path := range paths {
-		if bic := r.readText(e, path+"/FinInstnId/BICFI", maxIDLength); bic != "" {
-			transaction.namedAgents = append(transaction.namedAgents, normalizeAgent(bic))
-		}
-	}
+	transaction.assignees = r.listAgentNames(e, "InstdAgt", "Assgne/Agt")
+	transaction.creditors = r.listAgentNames(r.findElement(e, "OrgnlTxRef"), "CdtrAgt", "Cdtr/Agt")
 	for _, path := range []string{"OrgnlTxRef/IntrBkSttlmAmt", "OrgnlIntrBkSttlmAmt"} {
 		if r.findElement(e, path) != nil {
 			transaction.amount, transaction.currency = r.readAmount(e, path)
@@ -288,6 +282,8 @@ func (r *messageReader) readPayment(e *element, transaction *Transaction) {
 		r.recordRefusal(e, "InstgAgt or InstdAgt is missing, here and in GrpHdr; they select the debit and the credit account")
 	}
 	r.readDeadlines(e, transaction)
+	// These agents select no account, so another reader takes the refusal of a malformed one.
+	transaction.creditors = new(messageReader).listAgentNames(e, "CdtrAgt", "Cdtr")
 	transaction.amount, transaction.currency = r.readAmount(e, r.amount)
 	if !currencyPattern.MatchString(transaction.currency) {
 		r.recordRefusal(e, "Ccy of %s is %.20q, expected a currency of three upper-case letters", r.amount, transaction.currency)
@@ -313,11 +309,25 @@ func (r *messageReader) readSharedFields(parent *element, transaction *Transacti
 
 // readAgent returns at least one of the two names, unless agent is nil.
 func (r *messageReader) readAgent(agent *element) (bic, memberID string) {
-	member := r.findElement(agent, "FinInstnId/ClrSysMmbId")
-	bic, memberID = r.readText(agent, "FinInstnId/BICFI", maxIDLength), r.readText(member, "MmbId", maxIDLength)
-	if agent != nil && bic == "" && memberID == "" {
+	if bic, memberID = r.readAgentNames(agent); agent != nil && bic == "" && memberID == "" {
 		r.recordRefusal(agent, "FinInstnId has neither BICFI nor ClrSysMmbId/MmbId")
 	}
+	return bic, memberID
+}
+
+// listAgentNames returns the BIC, or else the member id, of each agent at paths that has one.
+func (r *messageReader) listAgentNames(parent *element, paths ...string) (names []string) {
+	for _, path := range paths {
+		if bic, memberID := r.readAgentNames(r.findElement(parent, path)); bic != "" || memberID != "" {
+			names = append(names, cmp.Or(bic, memberID))
+		}
+	}
+	return names
+}
+
+func (r *messageReader) readAgentNames(agent *element) (bic, memberID string) {
+	member := r.findElement(agent, "FinInstnId/ClrSysMmbId")
+	bic, memberID = r.readText(agent, "FinInstnId/BICFI", maxIDLength), r.readText(member, "MmbId", maxIDLength)
 	if system := cmp.Or(r.readText(member, "ClrSysId/Cd", maxIDLength), r.readText(member, "ClrSysId/Prtry", maxIDLength)); system != "" && memberID != "" {
 		memberID = system + "/" + memberID
 	}

@@ -96,7 +96,7 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 }
 
 func (f *File) newPayment(row *tablefile.TransferRow) firstuse.Payment {
-	return firstuse.Payment{Transfer: row.Transfer, IsCreditDerived: row.HasDefaultCredit, IsMessage: f.messageDefinition != "", NameErr: row.NameErr}
+	return firstuse.Payment{Transfer: row.Transfer, IsCreditDerived: row.HasDefaultCredit, IsMessage: f.message != nil, NameErr: row.NameErr}
 }
 
 func (h *historyCheck) recordErrors(row *tablefile.TransferRow, refusal, lookupErr error) {

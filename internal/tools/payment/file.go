@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -21,8 +22,9 @@ type File struct {
 	Rows   []tablefile.TransferRow
 	Layout tablefile.Layout
 
-	// messageDefinition is the type of an ISO 20022 message, and empty for a table.
-	messageDefinition string
+	// message and the directory of its agents are nil for a table.
+	message   *iso20022.Message
+	directory *iso20022.Directory
 	// isTradeFile says that each group is the side of a trade, which the only one of firms posts.
 	isTradeFile bool
 	// accounts has those accounts of CheckAccounts that exist; it is nil before.
@@ -85,7 +87,7 @@ func (f *File) FindOwners(ctx context.Context, c *client.Client) error {
 // getSigner returns "" if the signer is not known. A row's firm is part of its identity, so it must be the same in
 // every run: a guess would change once the account is opened, and a rerun would then execute a row that had failed.
 func (f *File) getSigner(debit types.AccountID) string {
-	if owner, isKnown := f.owners[debit]; isKnown || len(f.firms) > 1 || (f.messageDefinition != "" && f.owners != nil) {
+	if owner, isKnown := f.owners[debit]; isKnown || len(f.firms) > 1 || (f.message != nil && f.owners != nil) {
 		return owner
 	}
 	return f.firms[0]

@@ -10,11 +10,12 @@ import (
 )
 
 // checkIdentity returns the result of the row at index, or a refusal if its message may not be the one that has result.
-func (f *File) checkIdentity(index int, result client.Result) client.Result {
-	if f.messageDefinition == "" {
+func (s *Settlement) checkIdentity(index int, result client.Result) client.Result {
+	if s.File.message == nil {
 		return result
 	}
-	return iso20022.CheckReturnIdentity(&f.Rows[index].Transfer, result)
+	s.messageResults[index] = iso20022.CheckReturnIdentity(&s.File.Rows[index].Transfer, result)
+	return s.messageResults[index]
 }
 
 // ReadMessageFile is ReadFile for one ISO 20022 message. Of options it uses the assets.
@@ -40,7 +41,7 @@ func ReadMessageFile(path string, agents iso20022.Agents, firms *Firms, options 
 		for index, payment := range payments {
 			file.Rows = append(file.Rows, tablefile.TransferRow{Transfer: payment.Transfer, Line: message.Transactions[index].Line, HasDefaultCredit: true, NameErr: payment.NameErr})
 		}
-		file.messageDefinition = message.Definition
+		file.message, file.directory = message, directory
 		return file, err
 	})
 }

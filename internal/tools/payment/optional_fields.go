@@ -31,7 +31,7 @@ func (h *historyCheck) checkOptionalFields(ctx context.Context, firm string, row
 			continue
 		}
 		refusal, fields := errNeedsProtocol4, rows[index].Options.GetFields()
-		if fields.EndToEndID, fields.MessageHash = "", (types.Hash{}); fields == (types.OptionalFields{}) && h.file.messageDefinition == "" {
+		if fields.EndToEndID, fields.MessageHash = "", (types.Hash{}); fields == (types.OptionalFields{}) && h.file.message == nil {
 			refusal = fmt.Errorf("%w, or pay it without its end_to_end_id and message_hash: pass --%s with the header of each", refusal, tablefile.IgnoreColumnFlag)
 		}
 		h.recordErrors(rows[index], refusal, nil)

@@ -13,7 +13,7 @@ import (
 func (h *historyCheck) checkOriginals(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
 	var queries []types.Transfer
 	var queryRows []*tablefile.TransferRow
-	for index := 0; index < len(rows) && h.file.messageDefinition == ""; index++ {
+	for index := 0; index < len(rows) && h.file.message == nil; index++ {
 		originals := h.finder.ListOriginals(rows[index].Reference)
 		if rows[index].HasDefaultCredit && h.client.HasPredecessorUses(firm) {
 			originals = append(originals, rows[index].Reference) // restoreAccounts has seen only this chain's lookalikes.

@@ -64,8 +64,8 @@ func (f *File) WritePreview(output io.Writer) error {
 	}
 	decimals := map[byte]string{0: "whole amounts", '.': "a decimal point", ',': "a decimal comma"}[f.Layout.DecimalSeparator]
 	layout := fmt.Sprintf("with the header on line %d, %s between cells and %s", f.Layout.HeaderLine, separator, decimals)
-	if f.messageDefinition != "" {
-		layout = "as " + f.messageDefinition
+	if f.message != nil {
+		layout = "as " + f.message.Definition
 	}
 	groupName := "Atomic groups"
 	if f.isTradeFile {

@@ -40,6 +40,8 @@ type Settlement struct {
 	startTime time.Time
 	// open has the rows whose first result was open. Their receipts are written last, when the latest result is known.
 	open openRows
+	// messageResults has the first result of each row of a message.
+	messageResults []client.Result
 }
 
 // rowResult is what the reports need of a client.Result, whose proof is up to 25 times as large.
@@ -74,10 +76,13 @@ func getPosition(result *client.Result) types.Position {
 }
 
 // Run submits every row, none before its offset, and waits for all results. If ctx ends first it closes c, and the rows that were
-// under way are unknown. An error means that receipt files, the legs of trades or the ends of open rows are missing; every row has its result even then.
+// under way are unknown. An error means that receipt files, the legs of trades, the records of a message or the ends of open rows are missing; every row has its result even then.
 func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
+	if s.File.message != nil {
+		s.messageResults = make([]client.Result, len(rows))
+	}
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
 	s.receipts = startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSet, len(rows), MaxPendingRows)
 	s.startTime = time.Now()
@@ -98,7 +103,11 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 		previousCount = unknownCount
 		s.ResultCount.Add(-int64(unknownCount))
 	}
-	endErr := s.finishOpenRows(ctx, c)
+	var recordErr error
+	if s.File.message != nil {
+		recordErr = s.File.message.WriteRecords(ctx, c, s.File.directory, s.messageResults)
+	}
+	endErr := errors.Join(recordErr, s.finishOpenRows(ctx, c))
 	if s.File.isTradeFile && (s.receipts != nil || s.WritesResults) {
 		endErr = errors.Join(endErr, s.fetchTradeLegs(ctx, c))
 	}
@@ -126,7 +135,7 @@ func (s *Settlement) submitUnansweredRows(ctx context.Context, c *client.Client)
 		first, startTime := index+1-len(group), time.Now()
 		recordResults := func(results []client.Result) {
 			for offset := range results {
-				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, s.File.checkIdentity(first+offset, results[offset]))
+				s.recordResult(ctx, c, rowRange{first + offset, 1, startTime}, s.checkIdentity(first+offset, results[offset]))
 			}
 			pending.Done()
 		}

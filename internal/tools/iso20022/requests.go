@@ -1,0 +1,108 @@
+package iso20022
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// recordCheck is a condition on a record, under which the transaction at index of a request means the payment that has its UETR.
+type recordCheck struct {
+	index      int
+	reference  string
+	isExpected bool
+	// refusal applies if the condition does not hold.
+	refusal error
+}
+
+// FindPayments returns the result of the firm's payment that each transaction of the request m describes. That is a
+// refusal if the transaction describes another payment than the one that has its UETR, or if it may.
+func (m *Message) FindPayments(ctx context.Context, c *client.Client, firm string, directory *Directory) []client.Result {
+	references := make([]string, len(m.Transactions))
+	for index := range references {
+		references[index] = m.Transactions[index].Reference
+	}
+	payments := c.GetTransfers(ctx, firm, references)
+	refusePayment := func(index int, cause error) {
+		payments[index] = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w; that use has the status %s", cause, payments[index].Status)}
+	}
+	var checks []recordCheck
+	for index := range payments {
+		if outcome := payments[index].GetOutcome(); outcome != nil && outcome.Action == nil {
+			ownChecks, err := m.compareTransaction(index, outcome, directory)
+			if checks = append(checks, ownChecks...); err != nil {
+				refusePayment(index, err)
+			}
+		}
+	}
+	queries := make([]types.Transfer, len(checks))
+	for offset, check := range checks {
+		queries[offset].Reference = check.reference
+	}
+	records, err := c.FindFirstUses(ctx, firm, queries)
+	for offset, check := range checks {
+		switch {
+		case !payments[check.index].HasReceipt():
+		case err != nil:
+			payments[check.index] = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("look up other messages with the UETR: %w", err)}
+		case (records[offset].Status != "") != check.isExpected:
+			refusePayment(check.index, check.refusal)
+		}
+	}
+	return payments
+}
+
+// compareTransaction fails if the transaction at index contradicts used. Otherwise it returns a check for each doubt that it leaves.
+func (m *Message) compareTransaction(index int, used *types.Outcome, directory *Directory) (checks []recordCheck, _ error) {
+	t := &m.Transactions[index]
+	if err := t.compareRequest(&used.Transfer, m.Purpose); err != nil {
+		return nil, err
+	}
+	assignees := append(slices.Clone(t.assignees), m.assigneeName)
+	if others := directory.listOtherAgents(assignees, used); len(others) > 0 {
+		return nil, fmt.Errorf("%w: the request is addressed to %s, but the UETR was used to pay account %d", errUncertainIdentity, others[0], used.Transfer.Credit)
+	}
+	remedy := fmt.Sprintf("if you mean the payment of %s %s to account %d, state that amount, and its InstdAgt as the request's Assgne or InstdAgt",
+		used.Transfer.Asset.FormatAmount(used.Transfer.Amount), used.Transfer.Asset.GetCode(), used.Transfer.Credit)
+	namesPayee := slices.ContainsFunc(assignees, func(agent string) bool { return directory.isPayee(agent, used) })
+	// A transaction is rejected only for another payee or amount.
+	if !namesPayee || t.amount == "" {
+		refusal := fmt.Errorf("%w: the request can mean a message that was rejected because its UETR was used; %s", errUncertainIdentity, remedy)
+		checks = append(checks, recordCheck{index, t.getConflictReference(), false, refusal})
+	}
+	// The cancellation of a return may repeat the creditor of the payment that was returned.
+	if _, isReturn := findUETR(t.Reference); !namesPayee && (!isReturn || m.Purpose == StatusPurpose) {
+		for _, creditor := range directory.listOtherAgents(t.creditors, used) {
+			refusal := fmt.Errorf("%w: the request names the creditor %s, which the UETR is not known to pay; %s", errUncertainIdentity, creditor, remedy)
+			checks = append(checks, recordCheck{index, t.getRecordReference(creditorRecord, creditor), true, refusal})
+		}
+	}
+	return checks, nil
+}
+
+// isPayee reports whether agent names the firm or the account that used credits.
+func (d *Directory) isPayee(agent string, used *types.Outcome) bool {
+	account, firm, err := d.findAccount(agent, used.Transfer.Asset.GetCode())
+	payee := used.Transfer.Options.GetFields().CreditFirm
+	return agent != "" && ((err == nil && account == used.Transfer.Credit) || (firm != nil && payee != nil && *firm == *payee))
+}
+
+// listOtherAgents returns those of agents that a message could pay, except the payer of used, or nil if one of them is its payee.
+func (d *Directory) listOtherAgents(agents []string, used *types.Outcome) (others []string) {
+	if fields := used.Transfer.Options.GetFields(); fields.CreditFirm == nil && fields.MessageHash.IsZero() {
+		return nil // A payment that was no message may credit any account of an agent.
+	}
+	for _, agent := range agents {
+		account, firm, err := d.findAccount(agent, used.Transfer.Asset.GetCode())
+		switch isPayer := (err == nil && account == used.Transfer.Debit) || (firm != nil && *firm == used.Firm); {
+		case d.isPayee(agent, used):
+			return nil
+		case agent != "" && (err == nil || firm != nil) && !isPayer && !slices.Contains(others, agent):
+			others = append(others, agent)
+		}
+	}
+	return others
+}
