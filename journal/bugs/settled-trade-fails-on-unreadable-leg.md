@@ -10,4 +10,4 @@
 
 **Cost.** One lookup for each trade that shared a request with an unreadable leg. Not timed.
 
-**Test.** `TestSettledTradeSucceedsWithALegThatTheKeyMayNotRead`.
+**Test.** `TestSecondSideGetsALegBetweenTheFirstSidesAccounts`, which expects that leg since [nodes serve it](counterparty-cannot-read-every-leg.md).

@@ -220,7 +220,7 @@ func TestEndAndPayloadAreReadFromAPartOfAnOldBlock(t *testing.T) {
 	approverToken := signToken(submitOnlyKeyNumber, node.getClaims("firm00"))
 	end := chaintest.Must(callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: "firm01", Reference: "post", IncludeLegs: true}, approverToken))
 	outcome := node.verifyOutcomeProof([]*zuvarov1.ConfirmedBlock{end.Block}, end.Proof)
-	expectText(t, "end for a key without the read role", []any{outcome.Status, outcome.Transfer.Amount, len(end.Legs)}, "[settled 6 1]")
+	expectText(t, "end for a key without the read role", []any{outcome.Status, outcome.Transfer.Amount, len(end.Legs)}, "[settled 6 2]")
 	request := &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{{Height: 1, Index: 2000}}, IsCompact: true, IncludePayloads: true}
 	if payloads := chaintest.Must(callMethod(node.ledger.GetReceipts, request, node.signFirmToken(1))).Subsets[0].Payloads; !slices.Equal(payloads[2000], posting.Action) {
 		t.Errorf("payloads = %x, expected %x at index 2000", payloads, posting.Action)
@@ -265,6 +265,39 @@ func TestSignerOfAGroupLooksUpEachOfItsRows(t *testing.T) {
 	for firm, expected := range map[types.FirmID]string{3: "[second 2]", 2: "[second 1]"} {
 		response := chaintest.Must(callMethod(node.ledger.GetTransfer, request, node.signFirmToken(firm)))
 		expectText(t, fmt.Sprint("reference and legs for firm ", firm), []any{response.Transfer.Reference, len(response.Legs)}, expected)
+	}
+}
+
+func TestCounterpartyAndApproverReadEveryEndedLeg(t *testing.T) {
+	node := startTestNode(t)
+	// Firm 0 owns the accounts 0 and 4, so the first leg touches no account of firm 1.
+	ownLeg, payment := action.GroupRow{Debit: 0, Credit: 4, Amount: 1, Asset: chaintest.USD}, action.GroupRow{Debit: 0, Credit: 1, Amount: 2, Asset: chaintest.USD}
+	newSide := func(counterparty types.FirmID) action.Action {
+		return &action.PostInstruction{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{ownLeg, payment}, TradeID: "T", Counterparty: counterparty}
+	}
+	post := &action.PostInstruction{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{ownLeg, {Debit: 3, Credit: 2, Amount: 1, Asset: chaintest.USD}}}
+	node.commitBatches(node.signAction(0, "trade", newSide(1)), node.signAction(0, "post", post))
+	node.commitBatches(node.signAction(1, "side", newSide(0)), node.signAction(3, "approval", &action.ApproveGroup{Group: post.GetID(0, "post")}))
+	for _, test := range []struct {
+		reference string
+		reader    types.FirmID
+		legCount  int
+	}{{"trade", 1, 2}, {"trade", 2, 0}, {"post", 3, 2}, {"post", 2, 1}, {"post", 1, 0}} {
+		request := &zuvarov1.GetTransferRequest{Firm: "firm00", Reference: test.reference, IncludeLegs: true}
+		token, all := node.signFirmToken(test.reader), chaintest.Must(callMethod(node.ledger.GetTransfer, request, node.signFirmToken(0)))
+		response, _ := callMethod(node.ledger.GetTransfer, request, token)
+		counts := []int{len(response.GetLegs()), 0, 0, 0}
+		for _, leg := range all.Legs {
+			_, transferErr := callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Position: leg.Position}, token)
+			_, receiptErr := callMethod(node.ledger.GetReceipts, &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{leg.Position}}, token)
+			_, subsetErr := callMethod(node.ledger.GetReceipts, &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{leg.Position}, IsCompact: true}, token)
+			for index, err := range []error{transferErr, receiptErr, subsetErr} {
+				if err == nil {
+					counts[index+1]++
+				}
+			}
+		}
+		expectText(t, fmt.Sprint("legs by reference and in three reads by position for ", test), counts, fmt.Sprint(slices.Repeat([]int{test.legCount}, 4)))
 	}
 }
 

@@ -73,20 +73,69 @@ func (s *service) ownsAccountOf(caller *caller, outcome types.Outcome) bool {
 	return false
 }
 
-// readLegs returns the indexes of those legs of outcome that the caller may read, and a part of its block that has them and outcome.
-func (s *service) readLegs(ctx context.Context, caller *caller, outcome *provenOutcome) (*history.Block, []uint32, error) {
+// checkOutcomeAccess fails unless the caller may read outcome, which is at index of block. block may be a part with only that outcome.
+func (s *service) checkOutcomeAccess(ctx context.Context, caller *caller, block *history.Block, index uint32, outcome *types.Outcome) error {
+	if s.canReadOutcome(caller, block, index, outcome) {
+		return nil
+	}
+	if outcome.Kind == types.TransferOutcome && outcome.GroupSize > 0 {
+		// Unlike a part, the whole block is cached for the further positions of a request.
+		whole, err := s.readBlock(ctx, block.GetHeight())
+		if err != nil || s.canReadAllEndedLegs(caller, whole, index, outcome) {
+			return err
+		}
+	}
+	return newNoPartyError(block, index)
+}
+
+// findTradeReferenceIndex returns the index after the legs of outcome, if block has one. The end of a trade has its first side's trade reference there.
+func findTradeReferenceIndex(block *history.Block, index uint32, outcome *types.Outcome) (_ uint32, isFound bool) {
+	next := index - uint32(outcome.GroupIndex) + uint32(outcome.GroupSize)
+	return next, outcome.GroupSize > 0 && int(next) < block.Results.GetOutcomeCount()
+}
+
+// canReadAllEndedLegs is canReadAllLegs for the legs that belong with outcome. block has them, and that of findTradeReferenceIndex.
+func (s *service) canReadAllEndedLegs(caller *caller, block *history.Block, index uint32, outcome *types.Outcome) bool {
+	tradeID := ""
+	for legIndex := range getLegRange(outcome, index) {
+		leg := block.Results.GetOutcome(int(legIndex))
+		// Each signer of a co-signed group has signed all its rows.
+		if tradeID = leg.Transfer.Options.GetFields().TradeID; caller.canReadReferences(leg.Firm) {
+			return true
+		}
+		if leg.Kind == types.TransferOutcome && isVisibleToOwners(block, legIndex, leg.Status) {
+			if debit, exists := s.State.GetAccount(leg.Transfer.Debit); exists && caller.canReadReferences(debit.Firm) {
+				return true
+			}
+		}
+	}
+	next, isFound := findTradeReferenceIndex(block, index, outcome)
+	if tradeID == "" || !isFound {
+		return false
+	}
+	side := block.Results.GetOutcome(int(next))
+	return side.Kind == types.ReferenceOutcome && side.GroupSize == outcome.GroupSize && side.GroupIndex == outcome.GroupSize &&
+		slices.ContainsFunc(caller.firmKeys, func(key callerKey) bool {
+			return side.GetReference() == types.GetTradeReference(key.Firm, tradeID) && caller.canReadReferences(key.Firm)
+		})
+}
+
+// readLegs returns the indexes of those legs of outcome that the caller may read, and a part of block that has them and outcome.
+func (s *service) readLegs(ctx context.Context, caller *caller, block *history.Block, outcome *provenOutcome) (*history.Block, []uint32, error) {
 	indexes := slices.Collect(getLegRange(&outcome.Outcome, outcome.position.Index))
 	if err := getCall(ctx).chargeMemory(len(indexes) * provenOutcomeBytes); err != nil {
 		return nil, nil, err
 	}
-	block, err := s.readBlockPart(ctx, outcome.position.Height, append(indexes, outcome.position.Index)...)
-	if err != nil {
-		return nil, nil, err
+	neededIndexes := append(slices.Clone(indexes), outcome.position.Index)
+	if next, isFound := findTradeReferenceIndex(block, outcome.position.Index, &outcome.Outcome); isFound {
+		neededIndexes = append(neededIndexes, next)
 	}
-	// Each signer of a co-signed group has signed all its rows.
-	isSigner := slices.ContainsFunc(indexes, func(index uint32) bool { return caller.canReadReferences(block.Results.GetOutcome(int(index)).Firm) })
+	block, err := s.readBlockPart(ctx, outcome.position.Height, neededIndexes...)
+	if err != nil || s.canReadAllEndedLegs(caller, block, outcome.position.Index, &outcome.Outcome) {
+		return block, indexes, err
+	}
 	return block, slices.DeleteFunc(indexes, func(index uint32) bool {
-		return !isSigner && !s.canReadOutcome(caller, block, index, new(block.Results.GetOutcome(int(index))))
+		return !s.canReadOutcome(caller, block, index, new(block.Results.GetOutcome(int(index))))
 	}), nil
 }
 
@@ -95,10 +144,15 @@ func (s *service) selectPartyOutcome(caller *caller, block *history.Block, outco
 	if (outcome.Kind == types.ReferenceOutcome && len(legs) > 0) || (outcome.Status == types.StatusPending && s.isPartyToPost(caller, outcome)) {
 		return outcome
 	}
+	var selected *provenOutcome
 	for _, index := range legs {
 		if leg := block.Results.GetOutcome(int(index)); leg.Firm == outcome.Firm && leg.GetReference() == outcome.GetReference() {
-			return proveOutcome(block, index)
+			if s.canReadOutcome(caller, block, index, &leg) { // A leg on the caller's own accounts comes first.
+				return proveOutcome(block, index)
+			} else if selected == nil {
+				selected = proveOutcome(block, index)
+			}
 		}
 	}
-	return nil
+	return selected
 }

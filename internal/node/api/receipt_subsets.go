@@ -29,8 +29,8 @@ func (s *service) proveSubsets(ctx context.Context, caller *caller, indexesByHei
 		subset, outcomes := proveSubset(block, confirmed, indexes)
 		subset.Payloads = map[uint32][]byte{}
 		for offset, index := range indexes {
-			if !s.canReadOutcome(caller, block, index, &outcomes[offset]) {
-				return nil, newNoPartyError(block, index)
+			if err := s.checkOutcomeAccess(ctx, caller, block, index, &outcomes[offset]); err != nil {
+				return nil, err
 			}
 			if includesPayloads && outcomes[offset].Kind == types.ActionOutcome {
 				payload := findPayload(block, index)

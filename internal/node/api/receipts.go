@@ -48,7 +48,7 @@ func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuva
 			}
 			response.Blocks = append(response.Blocks, confirmed.toMessage())
 		}
-		outcome, err := s.proveOutcomeTo(caller, block, positions[index].Index)
+		outcome, err := s.proveOutcomeTo(ctx, caller, block, positions[index].Index)
 		if err != nil {
 			return nil, err
 		}
@@ -106,15 +106,12 @@ func (s *service) readConfirmedBlock(ctx context.Context, height types.Height, i
 }
 
 // proveOutcomeTo returns the outcome at index if the caller is party to it.
-func (s *service) proveOutcomeTo(caller *caller, block *history.Block, index uint32) (*provenOutcome, error) {
+func (s *service) proveOutcomeTo(ctx context.Context, caller *caller, block *history.Block, index uint32) (*provenOutcome, error) {
 	if err := checkOutcomeIndex(block, index); err != nil {
 		return nil, err
 	}
 	outcome := proveOutcome(block, index)
-	if !s.canReadOutcome(caller, block, index, &outcome.Outcome) {
-		return nil, newNoPartyError(block, index)
-	}
-	return outcome, nil
+	return outcome, s.checkOutcomeAccess(ctx, caller, block, index, &outcome.Outcome)
 }
 
 // orderByHeight returns the indexes of positions by ascending height, so that each block is read once.

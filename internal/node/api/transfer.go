@@ -1,10 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,21 +12,23 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// referenceDenialTime is the duration of every denial of a reference. It hides the reads that only a used one needs.
-const referenceDenialTime = 200 * time.Millisecond
-
 // GetTransfer implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest],
 ) (*connect.Response[zuvarov1.GetTransferResponse], error) {
-	message, startTime := request.Msg, time.Now()
 	caller, err := s.requireCaller(ctx, request.Header())
 	if err != nil {
 		return nil, err
 	}
+	if firm, err := s.findFirm(request.Msg.Firm); err == nil && request.Msg.Position == nil && !caller.canReadReferences(firm) {
+		return s.readOtherFirmsTransfer(ctx, caller, firm, request.Msg)
+	}
+	return s.readTransfer(ctx, caller, request.Msg)
+}
+
+// readTransfer returns errHiddenReference if the caller may not learn whether the reference of message is used.
+func (s *service) readTransfer(ctx context.Context, caller *caller, message *zuvarov1.GetTransferRequest) (*connect.Response[zuvarov1.GetTransferResponse], error) {
 	position, err := s.locateTransfer(ctx, caller, message)
-	if hidden, isHidden := errors.AsType[*hiddenReferenceError](err); isHidden {
-		return nil, cmp.Or(hidden.coverageErr, s.denyReference(ctx, message, startTime)) // Both take the time of a denial.
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height, position.Index)
@@ -39,19 +39,21 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 		return nil, err
 	}
 	outcome := proveOutcome(block, position.Index)
-	isReadable := s.canReadOutcome(caller, block, position.Index, &outcome.Outcome)
-	if !isReadable && message.Position != nil {
-		return nil, newNoPartyError(block, position.Index)
+	if message.Position != nil {
+		if err := s.checkOutcomeAccess(ctx, caller, block, position.Index, &outcome.Outcome); err != nil {
+			return nil, err
+		}
 	}
+	isReadable := message.Position != nil || s.canReadOutcome(caller, block, position.Index, &outcome.Outcome)
 	var legs []uint32
 	if !isReadable || message.IncludeLegs {
-		if block, legs, err = s.readLegs(ctx, caller, outcome); err != nil {
+		if block, legs, err = s.readLegs(ctx, caller, block, outcome); err != nil {
 			return nil, err
 		}
 	}
 	if !isReadable {
 		if outcome = s.selectPartyOutcome(caller, block, outcome, legs); outcome == nil {
-			return nil, s.denyReference(ctx, message, startTime)
+			return nil, errHiddenReference
 		}
 	}
 	response := &zuvarov1.GetTransferResponse{Transfer: s.convertOutcome(&outcome.Outcome, outcome.position), Block: confirmed.toMessage(), Proof: outcome.toMessage()}
@@ -82,28 +84,6 @@ func (s *service) convertOutcome(outcome *types.Outcome, position types.Position
 	return message
 }
 
-// hiddenReferenceError replaces an error that would show another firm that this chain has no use of a reference.
-type hiddenReferenceError struct{ coverageErr error }
-
-func (*hiddenReferenceError) Error() string {
-	return "the reference has no outcome that the caller may read"
-}
-
-// denyReference has the same error and duration whether or not the firm has used the reference.
-func (s *service) denyReference(ctx context.Context, request *zuvarov1.GetTransferRequest, startTime time.Time) error {
-	firm, err := s.findFirm(request.Firm)
-	var covered store.Range
-	if err == nil {
-		_, covered, err = s.findReferencesUpTo(ctx, firm, []types.ReferenceQuery{{Reference: request.Reference}}, s.History.GetHeight())
-	}
-	_ = waitWithoutTurn(ctx, time.Until(startTime.Add(referenceDenialTime)), func(ctx context.Context) error { <-ctx.Done(); return nil }) // It fails only after the call has ended.
-	if err := cmp.Or(err, s.checkReferenceCoverage(firm, request.Reference, covered)); err != nil {
-		return err
-	}
-	return newError(codePermissionDenied, "the caller is party to nothing under reference %q of firm %q; only that firm and auditors learn whether it is used",
-		request.Reference, request.Firm)
-}
-
 // locateTransfer returns the position that request names, or that of the latest outcome of its reference.
 func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {
 	if (request.Position != nil) == (request.Firm != "" || request.Reference != "") {
@@ -113,19 +93,16 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 		return parsePosition(request.Position)
 	}
 	firm, err := s.findFirm(request.Firm)
-	isHidden := err == nil && !caller.canReadReferences(firm)
-	if isHidden {
-		err = s.checkIndexesFirm(firm) // The window alone would tell a used reference from an unused one.
-	}
 	if err != nil {
 		return types.Position{}, err
 	}
+	isHidden := !caller.canReadReferences(firm)
 	first, err := s.locateFirstUse(ctx, firm, request.Reference, isHidden)
 	if err == nil {
 		return s.locateLatestOutcome(ctx, first)
 	}
 	if refusal, isRefusal := errors.AsType[*apiError](err); isRefusal && refusal.code == codeReferenceUsed && isHidden {
-		err = new(hiddenReferenceError)
+		err = errHiddenReference
 	}
 	return first, err
 }
@@ -162,9 +139,10 @@ func (s *service) locateFirstUse(ctx context.Context, firm types.FirmID, referen
 	case uses[0].Height != 0:
 		return s.getConfirmedPosition(ctx, firm, queries[0], uses[0])
 	}
-	if err = s.checkReferenceCoverage(firm, reference, covered); isHidden {
-		err = &hiddenReferenceError{coverageErr: err}
-	} else if err == nil {
+	if isHidden {
+		return types.Position{}, errHiddenReference
+	}
+	if err = s.checkReferenceCoverage(firm, reference, covered); err == nil {
 		err = newError(codeNotFound, "firm %q has not used reference %q up to height %d", s.getFirmName(firm), reference, covered.Last)
 	}
 	return types.Position{}, err

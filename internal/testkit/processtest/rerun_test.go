@@ -161,7 +161,7 @@ func TestBothSidesOfATradeGetTheReceiptOfEachLeg(t *testing.T) {
 	}
 }
 
-func TestSettledTradeSucceedsWithALegThatTheKeyMayNotRead(t *testing.T) {
+func TestSecondSideGetsALegBetweenTheFirstSidesAccounts(t *testing.T) {
 	c := startConsortium(t)
 	const text = "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\nR,FX-1,%[1]s,101,102,1,USD\nR,FX-1,%[1]s,101,201,5,USD\n\n"
 	c.runOnline(3, "trade post %s --firm firm00 --deadline 1h", writeTemporaryFile(t, "first.csv", fmt.Sprintf(text, "firm01")))
@@ -169,7 +169,7 @@ func TestSettledTradeSucceedsWithALegThatTheKeyMayNotRead(t *testing.T) {
 	runCommand(t, 0, "trade post %s --deadline 1h --timeout 10s --receipts %s --out %s --config %s",
 		writeTemporaryFile(t, "second.csv", fmt.Sprintf(text, "firm00")), t.TempDir(), resultsPath, configPath)
 	rows := readRows(t, resultsPath)
-	runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), rows[0]["receipt"])
+	expectText(t, runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), rows[0]["receipt"]), "1.00 USD")
 	expectText(t, runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), rows[1]["receipt"]), "5.00 USD")
 }
 
