@@ -78,6 +78,14 @@ func RemoveIfExists(fileSystem FS, path string) error {
 	return nil
 }
 
+// EvictFromPageCache is a hint to free the cached pages of a range of the file at path. It keeps those that are not written back yet.
+func EvictFromPageCache(fileSystem FS, path string, offset, length int64) {
+	if file, err := fileSystem.Open(path); err == nil {
+		evictFromPageCache(file, offset, length)
+		_ = file.Close() // Nothing was written.
+	}
+}
+
 // WriteAndSync creates the file at path, and syncs its content as WriteAtomically does. After an error, the file can hold a part.
 func WriteAndSync(fileSystem FS, path string, writeContent func(io.Writer) error) error {
 	return writeAndSync(fileSystem, path, writeContent, ChunkBytes, func() error { return nil })

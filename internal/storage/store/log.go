@@ -42,6 +42,7 @@ type segmentLog struct {
 	isDirty          bool // A record that needs durability was appended since the last sync began.
 	isNameDurable    bool
 	buffer           []byte
+	cachedChunks     []location // From the oldest.
 	err              error
 }
 
@@ -101,6 +102,7 @@ func (l *segmentLog) appendRecord(kind recordKind, payload []byte) (location, er
 		return location{}, l.recordError(err)
 	}
 	l.size = at.getEndOffset()
+	l.evictOldChunks(at.offset)
 	l.isDirty = l.isDirty || kind != records.SyncMark
 	if kind == checkpointRecord {
 		l.checkpointSize = l.size
