@@ -1,6 +1,7 @@
 package crypto
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -12,8 +13,12 @@ import (
 )
 
 const (
-	// maxTableCount bounds the tables of keys at 48 MiB. The base point's takes 6 MiB more.
-	maxTableCount = 1024
+	// maxTableCount bounds the small tables of keys at 60 MiB, and maxLargeTableCount the large ones at 30 MiB. The base point's
+	// takes 12 MiB more.
+	maxTableCount, maxLargeTableCount = 1024, 64
+	// A key is busy if it has busyUseCount uses within busyPeriod. It then gets a large table, and keeps it for at least
+	// largeTableLifetime after it was last busy.
+	busyUseCount, busyPeriod, largeTableLifetime = 1024, 8 * time.Second, time.Minute
 	// Building a table costs about as much as usesPerBuild verifications without one.
 	usesPerBuild = 16
 	// maxRegisteredKeyCount is far above the keys of a consortium. Beyond it, earlier registrations are dropped.
@@ -36,8 +41,10 @@ type keyRegistry struct {
 }
 
 type registeredKey struct {
-	table    atomic.Pointer[ed25519table.Table]
-	useCount atomic.Uint64
+	table, largeTable atomic.Pointer[ed25519table.Table]
+	useCount          atomic.Uint64
+	// periodStart is the time at which useCount was last a multiple of busyUseCount, and busyTime the end of the last busy period.
+	periodStart, busyTime atomic.Pointer[time.Time]
 	// isBuilding stays true for a key that has no valid signature.
 	isBuilding atomic.Bool
 }
@@ -51,7 +58,7 @@ func newKeyRegistry(path *ed25519table.Path, maxTableCount int) *keyRegistry {
 }
 
 // RegisterEd25519Keys lets this process precompute a table for each of keys that it verifies often, which makes Verify and
-// VerifyEd25519Batch several times faster, with the same results. The tables take at most 54 MiB and are built in the
+// VerifyEd25519Batch several times faster, with the same results. The tables take at most 102 MiB and are built in the
 // background. Pass all current keys, and none that a stranger can choose. See journal/key-tables.md.
 func RegisterEd25519Keys(keys []Ed25519PublicKey) { registry.registerKeys(keys) }
 
@@ -102,7 +109,41 @@ func (r *keyRegistry) findTable(key *Ed25519PublicKey) *ed25519table.Table {
 	if table == nil && useCount >= usesPerBuild && useCount&(useCount-1) == 0 && registered.isBuilding.CompareAndSwap(false, true) {
 		go r.buildTable(*key, registered)
 	}
-	return table
+	largeTable := registered.largeTable.Load()
+	if useCount%busyUseCount == 0 && registered.endPeriod() && largeTable == nil && registered.isBuilding.CompareAndSwap(false, true) {
+		go r.buildLargeTable(*key, registered)
+	}
+	return cmp.Or(largeTable, table)
+}
+
+// endPeriod reports whether the last busyUseCount uses make the key busy.
+func (k *registeredKey) endPeriod() (isBusy bool) {
+	now := time.Now()
+	if start := k.periodStart.Swap(&now); start == nil || now.Sub(*start) > busyPeriod {
+		return false
+	}
+	k.busyTime.Store(&now)
+	return true
+}
+
+// buildLargeTable drops the expired large tables, and builds that of key unless maxLargeTableCount remain.
+func (r *keyRegistry) buildLargeTable(key Ed25519PublicKey, registered *registeredKey) {
+	r.buildMutex.Lock()
+	defer r.buildMutex.Unlock()
+	defer registered.isBuilding.Store(false)
+	tableCount := 0
+	for _, other := range *r.keys.Load() {
+		switch {
+		case other.largeTable.Load() == nil:
+		case time.Since(*other.busyTime.Load()) > largeTableLifetime:
+			other.largeTable.Store(nil)
+		default:
+			tableCount++
+		}
+	}
+	if tableCount < min(maxLargeTableCount, r.maxTableCount) {
+		registered.largeTable.Store(ed25519table.NewLargeTable(key))
+	}
 }
 
 func (r *keyRegistry) buildTable(key Ed25519PublicKey, registered *registeredKey) {

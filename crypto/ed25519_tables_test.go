@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ed25519table"
 )
@@ -65,6 +66,37 @@ func TestOnlyTheMostUsedRegisteredKeysHaveTables(t *testing.T) {
 		(*r.keys.Load())[keys[1]].useCount.Store(1 << 40)
 		(*r.keys.Load())[keys[2]].useCount.Store(1 << 30)
 		requireTables("old uses", useKeys(r, keys, keys[:1], 3000), 0, 1)
+	})
+}
+
+func TestOnlyBusyKeysHaveLargeTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		checks := newValidChecks(3, 3)
+		r, keys := newKeyRegistry(ed25519table.GetFastestPath(), 2), listKeys(checks)
+		requireLargeTables := func(situation string, expected ...bool) {
+			t.Helper()
+			for index, key := range keys {
+				if hasTable := (*r.keys.Load())[key].largeTable.Load() != nil; hasTable != expected[index] {
+					t.Fatalf("%s: key %d has a large table: %v, expected %v", situation, index, hasTable, expected[index])
+				}
+			}
+		}
+		r.registerKeys(keys)
+		for range 3 {
+			useKeys(r, keys, keys, busyUseCount)
+			time.Sleep(2 * busyPeriod)
+		}
+		requireLargeTables("rare use", false, false, false)
+		useKeys(r, keys, keys, 3*busyUseCount)
+		requireLargeTables("more busy keys than tables", true, true, false)
+		time.Sleep(2 * largeTableLifetime)
+		useKeys(r, keys, keys[1:], 3*busyUseCount)
+		requireLargeTables("one key idle", false, true, true)
+		checks = append(checks, checks[1])
+		checks[3].Message = nil
+		if invalidIndexes := r.verifyChecks(checks); !slices.Equal(invalidIndexes, []int{3}) {
+			t.Errorf("invalid indexes are %v, expected [3]", invalidIndexes)
+		}
 	})
 }
 

@@ -10,14 +10,14 @@ func (*portableAccumulator) getLaneCount() int { return 1 }
 
 func (a *portableAccumulator) setIdentity() { *a = portableAccumulator{y: *one, z: *one} }
 
-func (a *portableAccumulator) addEntries(steps *[stepsPerPlane + prefetchDistance]step, lane int) {
-	var entries [stepsPerPlane][3]field.Element // Loading them first overlaps their cache misses.
-	for index := range entries {
+func (a *portableAccumulator) addEntries(steps []step, lane int) {
+	var entries [maxStepsPerPlane][3]field.Element // Loading them first overlaps their cache misses.
+	for index := range steps {
 		for offset := range entries[index] {
 			_, _ = entries[index][offset].SetBytes(steps[index].entries[lane][offset][:]) // It fails only for another length.
 		}
 	}
-	for index := range entries {
+	for index := range steps {
 		// The negated entry has its first two values exchanged and the third negated, which exchanges f and g.
 		var e, h field.Element
 		var gf [2]field.Element

@@ -51,19 +51,19 @@ func newSingleAccumulator() accumulator {
 }
 
 //go:noescape
-func addEntriesADX(sum *adxAccumulator, steps *step, lane int)
+func addEntriesADX(sum *adxAccumulator, steps []step, lane int)
 
 //go:noescape
 func doublePointADX(sum *adxAccumulator)
 
 //go:noescape
-func addEntriesAVX2(sum *avx2Accumulator, steps *step, firstLane int)
+func addEntriesAVX2(sum *avx2Accumulator, steps []step, firstLane int)
 
 //go:noescape
 func doublePointAVX2(sum *avx2Accumulator)
 
 //go:noescape
-func addEntriesIFMA(sum *ifmaAccumulator, steps *step)
+func addEntriesIFMA(sum *ifmaAccumulator, steps []step)
 
 //go:noescape
 func doublePointIFMA(sum *ifmaAccumulator)
@@ -74,8 +74,8 @@ func (a *adxAccumulator) setIdentity() {
 	a[0], a[1], a[2], a[3] = [4]uint64{}, [4]uint64{1}, [4]uint64{1}, [4]uint64{}
 }
 
-func (a *adxAccumulator) addEntries(steps *[stepsPerPlane + prefetchDistance]step, lane int) {
-	addEntriesADX(a, &steps[0], lane)
+func (a *adxAccumulator) addEntries(steps []step, lane int) {
+	addEntriesADX(a, steps, lane)
 }
 
 func (a *adxAccumulator) doublePoint() { doublePointADX(a) }
@@ -93,8 +93,8 @@ func (a *avx2Accumulator) setIdentity() {
 	a[1][0], a[2][0] = [4]uint64{1, 1, 1, 1}, [4]uint64{1, 1, 1, 1}
 }
 
-func (a *avx2Accumulator) addEntries(steps *[stepsPerPlane + prefetchDistance]step, firstLane int) {
-	addEntriesAVX2(a, &steps[0], firstLane)
+func (a *avx2Accumulator) addEntries(steps []step, firstLane int) {
+	addEntriesAVX2(a, steps, firstLane)
 }
 
 func (a *avx2Accumulator) doublePoint() { doublePointAVX2(a) }
@@ -120,8 +120,8 @@ func (a *ifmaAccumulator) setIdentity() {
 	}
 }
 
-func (a *ifmaAccumulator) addEntries(steps *[stepsPerPlane + prefetchDistance]step, _ int) {
-	addEntriesIFMA(a, &steps[0])
+func (a *ifmaAccumulator) addEntries(steps []step, _ int) {
+	addEntriesIFMA(a, steps)
 }
 
 func (a *ifmaAccumulator) doublePoint() { doublePointIFMA(a) }

@@ -34,8 +34,9 @@ func sumWords(words []uint64, radixBits uint) *field.Element {
 }
 
 // drawSteps returns entries that are no points. The formulas are polynomials, so they are defined for any values.
-func drawSteps(random *rand.Rand) (steps [stepsPerPlane + prefetchDistance]step) {
-	for index := range stepsPerPlane {
+func drawSteps(random *rand.Rand) []step {
+	steps := make([]step, 1+random.IntN(maxStepsPerPlane), maxStepsPerPlane+prefetchDistance)
+	for index := range steps {
 		steps[index].negatedLanes = random.Uint64N(1 << laneCount)
 		for lane := range laneCount {
 			drawn := new(entry)
@@ -60,7 +61,7 @@ func requirePortableResults(t *testing.T, random *rand.Rand, sum accumulator, fi
 	runOperation := func(sum accumulator, lane int) {
 		switch operation {
 		case 0:
-			sum.addEntries(&steps, lane)
+			sum.addEntries(steps, lane)
 		case 1:
 			sum.doublePoint()
 		}

@@ -39,7 +39,9 @@ type backend interface {
 	loadEntry(product value)
 }
 
-func emitAddition(b backend) {
+// emitAdditions runs the steps from SI, and counts them down in counter. Only another addition needs t, so the last one omits it.
+func emitAdditions(b backend, counter string) {
+	fmt.Print("step:\n")
 	b.loadEntry(g)
 	b.add(h, y, x)
 	b.subtract(e, y, x)
@@ -51,6 +53,10 @@ func emitAddition(b backend) {
 	b.subtract(e, y, x)
 	b.addAndSubtract(z, t)
 	emitProducts(b)
+	emit("DECQ %s; JZ end", counter)
+	b.multiply(t, e, h)
+	emit("ADDQ $step__size, SI; JMP step")
+	fmt.Print("end:\n")
 }
 
 func emitDoubling(b backend) {
@@ -69,10 +75,10 @@ func emitDoubling(b backend) {
 	b.add(f, f, x)
 	b.subtract(f, f, y)
 	emitProducts(b)
+	b.multiply(t, e, h)
 }
 
 func emitProducts(b backend) {
-	b.multiply(t, e, h)
 	b.multiply(y, g, h)
 	b.multiply(x, f, e)
 	b.multiply(z, f, g)
@@ -418,28 +424,28 @@ func main() {
 	}
 	fmt.Print("GLOBL laneBits<>(SB), RODATA|NOPTR, $32\n\n")
 
-	fmt.Print("TEXT ·addEntriesADX(SB), NOSPLIT, $16-24\n\tMOVQ sum+0(FP), DI\n\tMOVQ steps+8(FP), SI\n\tMOVQ lane+16(FP), AX\n")
-	fmt.Print("\tMOVQ AX, 0(SP)\n\tMOVQ $const_stepsPerPlane, 8(SP)\nstep:\n")
-	emitAddition(adx{})
-	fmt.Print("\tADDQ $step__size, SI\n\tDECQ 8(SP)\n\tJNZ step\n\tRET\n\n")
+	fmt.Print("TEXT ·addEntriesADX(SB), NOSPLIT, $16-40\n\tMOVQ sum+0(FP), DI\n\tMOVQ steps_base+8(FP), SI\n\tMOVQ lane+32(FP), AX\n")
+	fmt.Print("\tMOVQ AX, 0(SP)\n\tMOVQ steps_len+16(FP), AX\n\tMOVQ AX, 8(SP)\n")
+	emitAdditions(adx{}, "8(SP)")
+	fmt.Print("\tRET\n\n")
 
 	fmt.Print("TEXT ·doublePointADX(SB), NOSPLIT, $0-8\n\tMOVQ sum+0(FP), DI\n")
 	emitDoubling(adx{})
 	fmt.Print("\tRET\n\n")
 
-	fmt.Print("TEXT ·addEntriesAVX2(SB), NOSPLIT, $0-24\n\tMOVQ sum+0(FP), DI\n\tMOVQ steps+8(FP), SI\n\tMOVQ firstLane+16(FP), DX\n")
-	fmt.Print("\tMOVQ $const_stepsPerPlane, BX\n\tLOAD_MASKS\nstep:\n")
-	emitAddition(avx2{})
-	fmt.Print("\tADDQ $step__size, SI\n\tDECQ BX\n\tJNZ step\n\tVZEROUPPER\n\tRET\n\n")
+	fmt.Print("TEXT ·addEntriesAVX2(SB), NOSPLIT, $0-40\n\tMOVQ sum+0(FP), DI\n\tMOVQ steps_base+8(FP), SI\n\tMOVQ firstLane+32(FP), DX\n")
+	fmt.Print("\tMOVQ steps_len+16(FP), BX\n\tLOAD_MASKS\n")
+	emitAdditions(avx2{}, "BX")
+	fmt.Print("\tVZEROUPPER\n\tRET\n\n")
 
 	fmt.Print("TEXT ·doublePointAVX2(SB), NOSPLIT, $0-8\n\tMOVQ sum+0(FP), DI\n\tLOAD_MASKS\n")
 	emitDoubling(avx2{})
 	fmt.Print("\tVZEROUPPER\n\tRET\n\n")
 
-	fmt.Print("TEXT ·addEntriesIFMA(SB), NOSPLIT, $0-16\n\tMOVQ sum+0(FP), DI\n\tMOVQ steps+8(FP), SI\n")
-	fmt.Print("\tMOVQ $const_stepsPerPlane, CX\n\tLOAD_CONSTANTS\nstep:\n")
-	emitAddition(ifma{})
-	fmt.Print("\tADDQ $step__size, SI\n\tDECQ CX\n\tJNZ step\n\tVZEROUPPER\n\tRET\n\n")
+	fmt.Print("TEXT ·addEntriesIFMA(SB), NOSPLIT, $0-32\n\tMOVQ sum+0(FP), DI\n\tMOVQ steps_base+8(FP), SI\n")
+	fmt.Print("\tMOVQ steps_len+16(FP), CX\n\tLOAD_CONSTANTS\n")
+	emitAdditions(ifma{}, "CX")
+	fmt.Print("\tVZEROUPPER\n\tRET\n\n")
 
 	fmt.Print("TEXT ·doublePointIFMA(SB), NOSPLIT, $0-8\n\tMOVQ sum+0(FP), DI\n\tLOAD_CONSTANTS\n")
 	emitDoubling(ifma{})

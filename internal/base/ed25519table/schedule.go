@@ -3,9 +3,8 @@ package ed25519table
 import "math/bits"
 
 const (
-	laneCount     = 8
-	stepsPerPlane = keyCombCount + baseCombCount
-	stepCount     = planeCount * stepsPerPlane
+	laneCount        = 8
+	maxStepsPerPlane = smallCombCount + baseCombCount
 	// prefetchDistance is the number of steps by which the assembly loads entries ahead.
 	prefetchDistance = 4
 )
@@ -16,27 +15,34 @@ type step struct {
 	negatedLanes uint64
 }
 
-// schedule has the steps of each plane, from the highest. The assembly only prefetches those after stepCount.
-type schedule [stepCount + prefetchDistance]step
+// schedule has stepsPerPlane steps for each plane, from the highest. The assembly only prefetches those after them.
+type schedule struct {
+	steps         [planeCount*maxStepsPerPlane + prefetchDistance]step
+	stepsPerPlane int
+}
 
-// recodeScalar returns the digits of value, which is below L, or of value + L if it is even. Byte j of word i holds
-// the digits 8i to 8i+7 of plane j, and a bit of 1 means +1.
-func recodeScalar(value *scalar) (digits [4]uint64) {
+// recodeScalar returns the digits of value, which is below L, or of value + L if it is even. Bit i of word j is
+// digit i of plane j, and 1 means +1.
+func recodeScalar(value *scalar) (planes [planeCount]uint64) {
 	var words [5]uint64
 	var carry uint64
 	evenMask := value[0]&1 - 1
-	for index := range digits {
+	for index := range value {
 		words[index], carry = bits.Add64(value[index], groupOrder[index]&evenMask, carry)
 	}
 	words[4] = 1 // The sum of (2*b[i] - 1) * 2^i is an odd value v for b = (v + 2^256 - 1) / 2.
-	for index := range digits {
+	for index := range value {
 		word := words[index]>>1 | words[index+1]<<63
-		// These three exchanges transpose the word as a matrix of 8 by 8 bits.
-		word = exchangeBits(word, 0x00aa00aa00aa00aa, 7)
-		word = exchangeBits(word, 0x0000cccc0000cccc, 14)
-		digits[index] = exchangeBits(word, 0x00000000f0f0f0f0, 28)
+		// These four exchanges move bit 4i+j to 16j+i.
+		word = exchangeBits(word, 0x0a0a0a0a0a0a0a0a, 3)
+		word = exchangeBits(word, 0x00cc00cc00cc00cc, 6)
+		word = exchangeBits(word, 0x0000f0f00000f0f0, 12)
+		word = exchangeBits(word, 0x00000000ff00ff00, 24)
+		for plane := range planes {
+			planes[plane] |= word >> (16 * plane) & 0xffff << (16 * index)
+		}
 	}
-	return digits
+	return planes
 }
 
 // exchangeBits swaps the bits of word at mask with those at mask << distance.
@@ -47,45 +53,44 @@ func exchangeBits(word, mask uint64, distance uint) uint64 {
 
 // setLanes makes lane i sum to [responses[i]]B - [challenges[i]]A of the key of tables[i], apart from a point of small order.
 func (s *schedule) setLanes(tables []*Table, responses, challenges *[laneCount]scalar) {
-	// Byte j of an element becomes negatedLanes of that step of plane j.
-	var negatedLanes [stepsPerPlane]uint64
-	for lane, table := range tables {
-		lane &= laneCount - 1
-		keyDigits, baseDigits := recodeScalar(&challenges[lane]), recodeScalar(&responses[lane])
-		keyEntries, baseEntries := (*[keyEntryCount]entry)(table.keyEntries), (*[baseEntryCount]entry)(table.baseEntries)
-		for comb := range keyCombCount {
-			signs := getSigns(keyDigits[comb])
-			negatedLanes[comb] |= signs << lane
-			indexes, entries := keyDigits[comb]^signs*0xff, (*[1 << (keyToothCount - 1)]entry)(keyEntries[comb<<(keyToothCount-1):])
-			for index := stepCount - stepsPerPlane + comb; index >= 0; index, indexes = index-stepsPerPlane, indexes>>8 {
-				s[index].entries[lane] = &entries[indexes&0x7f]
-			}
-		}
-		for comb := range baseCombCount {
-			signs := getSigns(baseDigits[2*comb+1])
-			negatedLanes[keyCombCount+comb] |= signs << lane
-			low, high := baseDigits[2*comb]^signs*0xff, baseDigits[2*comb+1]^signs*0xff
-			entries := (*[1 << (baseToothCount - 1)]entry)(baseEntries[comb<<(baseToothCount-1):])
-			for index := stepCount - baseCombCount + comb; index >= 0; index, low, high = index-stepsPerPlane, low>>8, high>>8 {
-				s[index].entries[lane] = &entries[high&0x7f<<8|low&0xff]
-			}
-		}
+	s.stepsPerPlane = 0
+	for _, table := range tables {
+		s.stepsPerPlane = max(s.stepsPerPlane, baseCombCount+len(table.keyCombs))
 	}
-	for offset, lanes := range negatedLanes {
-		for index := stepCount - stepsPerPlane + offset; index >= 0; index, lanes = index-stepsPerPlane, lanes>>8 {
-			s[index].negatedLanes = lanes & 0xff
+	for index := range planeCount * s.stepsPerPlane {
+		s.steps[index].negatedLanes = 0
+	}
+	for lane, table := range tables {
+		s.selectEntries(lane, 0, table.baseCombs, recodeScalar(&responses[lane]))
+		s.selectEntries(lane, baseCombCount, table.keyCombs, recodeScalar(&challenges[lane]))
+		for offset := baseCombCount + len(table.keyCombs); offset < s.stepsPerPlane; offset++ {
+			for rank := range planeCount {
+				s.steps[rank*s.stepsPerPlane+offset].entries[lane] = &identityEntry
+			}
 		}
 	}
 }
 
-// getSigns returns 1 in each byte of digits whose last tooth is -1. The entry of the opposite digits is then subtracted.
-func getSigns(digits uint64) uint64 { return ^digits >> 7 & 0x0101010101010101 }
+// selectEntries sets lane in the steps of each plane from firstOffset, one for each of combs.
+func (s *schedule) selectEntries(lane, firstOffset int, combs []comb, planes [planeCount]uint64) {
+	lane &= laneCount - 1
+	for offset := range combs {
+		entries, firstDigit, lastTooth := combs[offset].entries, combs[offset].firstDigit&63, (combs[offset].toothCount-1)&63
+		for plane, index := planeCount-1, firstOffset+offset; plane >= 0; plane, index = plane-1, index+s.stepsPerPlane {
+			// If the last tooth is -1, the entry of the opposite digits is subtracted.
+			digits := planes[plane] >> firstDigit
+			isNegated, target := ^digits>>lastTooth&1, &s.steps[index]
+			target.entries[lane] = &entries[(digits^-isNegated)&uint64(len(entries)-1)]
+			target.negatedLanes |= isNegated << lane
+		}
+	}
+}
 
 // fillIdleLanes gives the lanes from first to end-1 the entries of lane 0, since the assembly reads them.
 func (s *schedule) fillIdleLanes(first, end int) {
 	for lane := first; lane < end; lane++ {
-		for index := range stepCount {
-			s[index].entries[lane] = s[index].entries[0]
+		for index := range planeCount * s.stepsPerPlane {
+			s.steps[index].entries[lane] = s.steps[index].entries[0]
 		}
 	}
 }
@@ -94,8 +99,10 @@ func (s *schedule) fillIdleLanes(first, end int) {
 type accumulator interface {
 	getLaneCount() int
 	setIdentity()
-	// addEntries runs the first stepsPerPlane of steps. It takes their lanes from firstLane, a multiple of its lane count.
-	addEntries(steps *[stepsPerPlane + prefetchDistance]step, firstLane int)
+	// addEntries runs steps, which has the spare capacity prefetchDistance, and leaves t undefined. It takes their lanes
+	// from firstLane, a multiple of its lane count.
+	addEntries(steps []step, firstLane int)
+	// doublePoint does not read t.
 	doublePoint()
 	// getPoints returns the first len(points) lanes.
 	getPoints(points []projectivePoint)
@@ -104,11 +111,11 @@ type accumulator interface {
 // sumEntries sets points to the sums of the lanes from firstLane.
 func (s *schedule) sumEntries(sum accumulator, firstLane int, points []projectivePoint) {
 	sum.setIdentity()
-	for first := 0; first < stepCount; first += stepsPerPlane {
-		if first > 0 {
+	for rank := range planeCount {
+		if rank > 0 {
 			sum.doublePoint()
 		}
-		sum.addEntries((*[stepsPerPlane + prefetchDistance]step)(s[first:]), firstLane)
+		sum.addEntries(s.steps[rank*s.stepsPerPlane:][:s.stepsPerPlane], firstLane)
 	}
 	sum.getPoints(points)
 }

@@ -4,23 +4,28 @@
 package ed25519table
 
 import (
+	"math/bits"
 	"sync"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
-// A table is a signed comb. A scalar is written with 256 digits of +1 or -1. Plane j holds the digits j, j+8, j+16 and so on,
-// and a comb has an entry for each combination of toothCount consecutive digits of a plane, up to the sign.
-// So a product takes 32/toothCount additions for each plane, and a doubling between planes.
+// A table is a set of signed combs. A scalar is written with 256 digits of +1 or -1. Plane j holds the digits j, j+4, j+8 and so on.
+// The combs divide the digits of a plane into runs, their teeth, and each has an entry for every combination of its teeth, up to the
+// sign. So a product takes one addition for each comb and plane, and a doubling between planes.
 const (
-	planeCount     = 8
+	planeCount     = 4
 	digitsPerPlane = 256 / planeCount
-	// A key's table takes 48 KiB, and the base point's 6 MiB.
-	keyToothCount, baseToothCount = 8, 16
-	keyCombCount, baseCombCount   = digitsPerPlane / keyToothCount, digitsPerPlane / baseToothCount
-	keyEntryCount, baseEntryCount = keyCombCount << (keyToothCount - 1), baseCombCount << (baseToothCount - 1)
+	// A small table takes 60 KiB, a large one 480 KiB, and the base point's 12 MiB.
+	smallCombCount, largeCombCount, baseCombCount = 9, 6, 4
 )
+
+// comb has the entries for the toothCount digits of a plane from firstDigit.
+type comb struct {
+	firstDigit, toothCount uint8
+	entries                []entry
+}
 
 // entry holds (y+x)/2, (y-x)/2 and d*x*y of a point, each little-endian and below 2^255.
 type entry [3][32]byte
@@ -29,7 +34,7 @@ type entry [3][32]byte
 type Table struct {
 	key [32]byte
 	// The entries are multiples of the negated key.
-	keyEntries, baseEntries []entry
+	keyCombs, baseCombs []comb
 }
 
 var (
@@ -38,57 +43,82 @@ var (
 	// curveD is -121665/121666.
 	curveD = new(field.Element).Negate(new(field.Element).Mult32(new(field.Element).Invert(new(field.Element).Mult32(one, 121666)), 121665))
 
-	getBaseEntries = sync.OnceValue(func() []entry {
-		return buildEntries(edwards25519.NewGeneratorPoint(), baseToothCount, allocatePermanentEntries(baseEntryCount))
+	// identityEntry fills the steps of a lane whose table has fewer combs than another lane's.
+	identityEntry = newEntry(new(field.Element), one)
+
+	getBaseCombs = sync.OnceValue(func() []comb {
+		return buildCombs(edwards25519.NewGeneratorPoint(), baseCombCount, allocatePermanentEntries)
 	})
 )
 
-// NewTable returns nil if key is no point or has small order. It takes about 0.4 ms, and 60 ms more the first time.
-func NewTable(key [32]byte) *Table {
+// NewTable returns a small table, or nil if key is no point or has small order. It takes about 0.4 ms, and 70 ms more the first time.
+func NewTable(key [32]byte) *Table { return newTable(key, smallCombCount) }
+
+// NewLargeTable is NewTable for 8 times the memory and time. A signature then takes a fifth less work.
+func NewLargeTable(key [32]byte) *Table { return newTable(key, largeCombCount) }
+
+func newTable(key [32]byte, combCount int) *Table {
 	point, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil || new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
 		return nil
 	}
-	keyEntries := buildEntries(point.Negate(point), keyToothCount, make([]entry, keyEntryCount))
-	return &Table{key: key, keyEntries: keyEntries, baseEntries: getBaseEntries()}
+	keyCombs := buildCombs(point.Negate(point), combCount, func(count int) []entry { return make([]entry, count) })
+	return &Table{key: key, keyCombs: keyCombs, baseCombs: getBaseCombs()}
 }
 
-// buildEntries fills and returns entries with the combs of point, which it overwrites. An entry adds the last tooth of its comb,
+// buildCombs returns combCount combs of point, which it overwrites. Their tooth counts differ by at most 1.
+func buildCombs(point *edwards25519.Point, combCount int, allocateEntries func(count int) []entry) []comb {
+	combs, entryCount := make([]comb, combCount), 0
+	for index := range combs {
+		first, end := index*digitsPerPlane/combCount, (index+1)*digitsPerPlane/combCount
+		combs[index] = comb{firstDigit: uint8(first), toothCount: uint8(end - first)}
+		entryCount += 1 << (end - first - 1)
+	}
+	entries := allocateEntries(entryCount)
+	for index := range combs {
+		next := &combs[index]
+		next.entries, entries = entries[:1<<(next.toothCount-1)], entries[1<<(next.toothCount-1):]
+		next.buildEntries(point)
+	}
+	return combs
+}
+
+// buildEntries takes the point of the first tooth, and replaces it with that of the next comb's. An entry adds the last tooth,
 // and adds or subtracts each other tooth as the bit of its index is 1 or 0.
-func buildEntries(point *edwards25519.Point, toothCount int, entries []entry) []entry {
-	const chunkSize = 128
-	multiples, doubledTeeth := make([]edwards25519.Point, 1<<(toothCount-1)), make([]edwards25519.Point, toothCount)
-	points, products := make([]projectivePoint, chunkSize), make([]field.Element, chunkSize)
-	for first := 0; first < len(entries); first += len(multiples) {
-		multiples[0].Set(edwards25519.NewIdentityPoint())
-		for tooth := range toothCount {
-			if tooth < toothCount-1 {
-				multiples[0].Subtract(&multiples[0], point)
-			} else {
-				multiples[0].Add(&multiples[0], point)
-			}
-			doubledTeeth[tooth].Set(point.Double(point))
-			for range planeCount - 1 {
-				point.Double(point)
-			}
+func (c *comb) buildEntries(point *edwards25519.Point) {
+	sum, doubledTeeth := edwards25519.NewIdentityPoint(), make([]edwards25519.Point, c.toothCount)
+	for tooth := range doubledTeeth {
+		if tooth < len(doubledTeeth)-1 {
+			sum.Subtract(sum, point)
+		} else {
+			sum.Add(sum, point)
 		}
-		for tooth := range toothCount - 1 {
-			for index := range 1 << tooth {
-				multiples[1<<tooth+index].Add(&multiples[index], &doubledTeeth[tooth])
-			}
-		}
-		for start := 0; start < len(multiples); start += chunkSize {
-			for index := range points {
-				x, y, z, _ := multiples[start+index].ExtendedCoordinates()
-				points[index] = projectivePoint{*x, *y, *z}
-			}
-			normalizePoints(points, products)
-			for index := range points {
-				entries[first+start+index] = newEntry(&points[index].x, &points[index].y)
-			}
+		doubledTeeth[tooth].Set(point.Double(point))
+		for range planeCount - 1 {
+			point.Double(point)
 		}
 	}
-	return entries
+	// In the order of the Gray code, one tooth changes from each entry to the next.
+	getIndex := func(rank int) int { return rank ^ rank>>1 }
+	var pointBuffer [chunkSize]projectivePoint
+	var products [chunkSize]field.Element
+	points := pointBuffer[:min(chunkSize, len(c.entries))]
+	for first := 0; first < len(c.entries); first += len(points) {
+		for offset := range points {
+			x, y, z, _ := sum.ExtendedCoordinates()
+			points[offset] = projectivePoint{*x, *y, *z}
+			next := first + offset + 1
+			if tooth := bits.TrailingZeros(uint(next)); getIndex(next)>>tooth&1 == 1 {
+				sum.Add(sum, &doubledTeeth[tooth])
+			} else {
+				sum.Subtract(sum, &doubledTeeth[tooth])
+			}
+		}
+		normalizePoints(points, products[:])
+		for offset := range points {
+			c.entries[getIndex(first+offset)] = newEntry(&points[offset].x, &points[offset].y)
+		}
+	}
 }
 
 func newEntry(x, y *field.Element) entry {

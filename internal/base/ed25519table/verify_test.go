@@ -62,11 +62,11 @@ type signer struct {
 	table  *Table
 }
 
-// newSigner returns a key that has a component of small order, unless torsionMultiple is 0.
+// newSigner returns a key that has a component of small order, unless torsionMultiple is 0. An even seed gives a large table.
 func newSigner(seed, torsionMultiple int) signer {
-	secret := deriveScalar(fmt.Append(nil, seed))
+	secret, combCount := deriveScalar(fmt.Append(nil, seed)), [...]int{largeCombCount, smallCombCount}[seed%2]
 	point := new(edwards25519.Point).ScalarBaseMult(secret)
-	return signer{secret, NewTable([32]byte(point.Add(point, getTorsionPoint(torsionMultiple)).Bytes()))}
+	return signer{secret, newTable([32]byte(point.Add(point, getTorsionPoint(torsionMultiple)).Bytes()), combCount)}
 }
 
 // signWithCommitment returns a check that is valid if commitment decodes to nonce times the base point, plus one of small order.
@@ -169,6 +169,7 @@ func TestEveryPathSumsExtremeScalars(t *testing.T) {
 		t.Error("the limit of a response is not L")
 	}
 	table := newSigner(1, 0).table
+	tables := slices.Repeat([]*Table{table, NewLargeTable(table.key)}, laneCount/2)
 	negatedKey := new(edwards25519.Point).Negate(must(new(edwards25519.Point).SetBytes(table.key[:])))
 	for _, response := range scalars {
 		for _, challenge := range scalars {
@@ -179,7 +180,8 @@ func TestEveryPathSumsExtremeScalars(t *testing.T) {
 			for lane := range laneCount {
 				responses[lane], challenges[lane] = decodeScalar(&response), decodeScalar(&challenge)
 			}
-			steps.setLanes(slices.Repeat([]*Table{table}, laneCount), &responses, &challenges)
+			slices.Reverse(tables)
+			steps.setLanes(tables, &responses, &challenges)
 			for _, sum := range listAccumulators() {
 				points := []projectivePoint{{}, {*x, *y, *z}}
 				steps.sumEntries(sum, 0, points[:1])
@@ -241,10 +243,16 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	const keyCount, checkCount = 240, 4096
+	b.Run("small", func(b *testing.B) { benchmarkVerify(b, 240, 1) })
+	b.Run("large", func(b *testing.B) { benchmarkVerify(b, 40, 0) })
+}
+
+// benchmarkVerify uses the keys whose seeds have seedParity.
+func benchmarkVerify(b *testing.B, keyCount, seedParity int) {
+	const checkCount = 4096
 	keys, valid, invalid := make([]signer, keyCount), make([]Check, checkCount), make([]Check, checkCount)
 	for index := range keys {
-		keys[index] = newSigner(index, 0)
+		keys[index] = newSigner(2*index+seedParity, 0)
 	}
 	for index := range valid {
 		valid[index] = keys[index%keyCount].signMessage(fmt.Appendf(nil, "%080d", index), 0)
