@@ -1,7 +1,7 @@
 //go:build ignore
 
-// This program prints sha2_amd64.s: SHA-256 on 16 lanes and SHA-512 on 8 lanes of AVX-512, and two interleaved
-// SHA-256 with the SHA extension.
+// This program prints sha2_amd64.s: SHA-256 on 16 lanes and SHA-512 on 8 lanes of AVX-512, two interleaved
+// SHA-256 with the SHA extension, and SHA-512 on 4 lanes of AVX2.
 package main
 
 import (
@@ -230,18 +230,21 @@ func emitHashPairs() {
 	fmt.Print("\tVZEROUPPER\n\tRET\n")
 }
 
-// emitHashTwo keeps the words FEBA and HGDC of message m in X(1+6m) and X(2+6m), and its schedule in the next four registers.
-func emitHashTwo() {
-	initial := sha256.listRootFractions(2, 8)
+// emitCompressTwo keeps the words FEBA and HGDC of message m in X(1+6m) and X(2+6m), and its schedule in the next four registers.
+func emitCompressTwo() {
 	fmt.Println()
-	emitData("initialPairs", 4, initial[5], initial[4], initial[1], initial[0], initial[7], initial[6], initial[3], initial[2])
 	emitData("byteReversal", 8, 0x08090a0b0c0d0e0f, 0x0001020304050607)
 	sha256.emitMacro("EXTEND(w0, w1, w2, w3)", "SHA256MSG1 w1, w0; MOVO w3, X13; PALIGNR $4, w2, X13; PADDD X13, w0; SHA256MSG2 w3, w0")
 	sha256.emitMacro("FOUR_ROUNDS(first, second, words, constants)",
 		"MOVOU constants, X0; PADDD words, X0; SHA256RNDS2 X0, first, second; PSHUFD $0x0e, X0, X0; SHA256RNDS2 X0, second, first")
-	fmt.Print("// func hashTwoPadded(firstDigest, secondDigest *[32]byte, first, second *paddedMessage, blockCount int)\n")
-	fmt.Print("TEXT ·hashTwoPadded(SB), NOSPLIT, $64-40\n\tMOVQ first+16(FP), R8\n\tMOVQ second+24(FP), R9\n\tMOVQ blockCount+32(FP), CX\n")
-	emit("MOVOU byteSwap256<>(SB), X14; MOVOU initialPairs<>(SB), X1; MOVOU initialPairs<>+16(SB), X2; MOVO X1, X7; MOVO X2, X8")
+	fmt.Print("// func compressTwo(firstState, secondState *[32]byte, first, second *byte, blockCount int)\n")
+	fmt.Print("TEXT ·compressTwo(SB), NOSPLIT, $64-40\n\tMOVQ first+16(FP), R8\n\tMOVQ second+24(FP), R9\n\tMOVQ blockCount+32(FP), CX\n")
+	emit("MOVQ firstState+0(FP), R10; MOVQ secondState+8(FP), R11; MOVOU byteReversal<>(SB), X14")
+	for message := range 2 {
+		emit("MOVOU (R%d), X0; MOVOU 16(R%[1]d), X%d; PSHUFB X14, X0; PSHUFB X14, X%[2]d; MOVO X%[2]d, X%d; PUNPCKHQDQ X0, X%[2]d; PUNPCKLQDQ X0, X%[3]d",
+			10+message, 1+6*message, 2+6*message)
+	}
+	emit("MOVOU byteSwap256<>(SB), X14")
 	fmt.Print("block:\n")
 	state := []int{1, 2, 7, 8}
 	for index, register := range state {
@@ -261,13 +264,100 @@ func emitHashTwo() {
 		emit("MOVOU %d(SP), X0; PADDD X0, X%d", 16*index, register)
 	}
 	emit("ADDQ $64, R8; ADDQ $64, R9; DECQ CX; JNZ block; MOVOU byteReversal<>(SB), X14")
-	for message, argument := range []string{"firstDigest+0(FP)", "secondDigest+8(FP)"} {
-		emit("MOVQ %s, DX", argument)
+	for message := range 2 {
 		for half, instruction := range []string{"PUNPCKHQDQ", "PUNPCKLQDQ"} {
-			emit("MOVO X%d, X0; %s X%d, X0; PSHUFB X14, X0; MOVOU X0, %d(DX)", 2+6*message, instruction, 1+6*message, 16*half)
+			emit("MOVO X%d, X0; %s X%d, X0; PSHUFB X14, X0; MOVOU X0, %d(R%d)", 2+6*message, instruction, 1+6*message, 16*half, 10+message)
 		}
 	}
 	emit("RET")
+}
+
+// addShiftedSigma is addSigma for AVX2, which has no rotation. It uses Y8 and Y9.
+func addShiftedSigma(counts [3]int, isLastRotated bool, source, target string) string {
+	terms := []string{fmt.Sprintf("VPSRLQ $%d, %s, Y8", counts[2], source)}
+	addTerm := func(instruction string, count int) {
+		terms = append(terms, fmt.Sprintf("%s $%d, %s, Y9; VPXOR Y9, Y8, Y8", instruction, count, source))
+	}
+	for _, count := range counts[:2] {
+		addTerm("VPSRLQ", count)
+		addTerm("VPSLLQ", 64-count)
+	}
+	if isLastRotated {
+		addTerm("VPSLLQ", 64-counts[2])
+	}
+	return fmt.Sprintf("%s; VPADDQ Y8, %s, %[2]s", strings.Join(terms, "; "), target)
+}
+
+// transposeFour transposes the words of the four registers from Y(first), through Y12 to Y15.
+func transposeFour(first int) {
+	for pair := range 2 {
+		emit("VPUNPCKLQDQ Y%d, Y%d, Y%d; VPUNPCKHQDQ Y%[1]d, Y%[2]d, Y%[4]d", first+2*pair+1, first+2*pair, 12+2*pair, 13+2*pair)
+	}
+	for word := range 2 {
+		emit("VPERM2I128 $0x20, Y%d, Y%d, Y%d; VPERM2I128 $0x31, Y%[1]d, Y%[2]d, Y%[4]d", 14+word, 12+word, first+word, first+word+2)
+	}
+}
+
+// emitHashFour keeps the state in Y0 to Y7. The frame, aligned in DI, has the state before the block, and then the message schedule.
+func emitHashFour() {
+	a := sha512
+	fmt.Println()
+	a.emitMacro("SCHEDULE_FOUR(word)",
+		"VMOVDQU (word-15*32)(DX), Y10; VMOVDQU (word-2*32)(DX), Y11; VMOVDQU (word-16*32)(DX), Y12; VPADDQ (word-7*32)(DX), Y12, Y12",
+		addShiftedSigma(a.smallSigma0, false, "Y10", "Y12"), addShiftedSigma(a.smallSigma1, false, "Y11", "Y12"), "VMOVDQU Y12, (word)(DX)")
+	a.emitMacro("ROUND_FOUR(a, b, c, d, e, f, g, h, round)",
+		"VPBROADCASTQ (8*round)(AX), Y10; VPADDQ (32*round)(DX), Y10, Y10; VPADDQ Y10, h, h",
+		"VPXOR g, f, Y10; VPAND e, Y10, Y10; VPXOR g, Y10, Y10; VPADDQ Y10, h, h",
+		addShiftedSigma(a.bigSigma1, true, "e", "h"),
+		"VPADDQ h, d, d",
+		"VPOR c, b, Y10; VPAND c, b, Y11; VPAND a, Y10, Y10; VPOR Y11, Y10, Y10; VPADDQ Y10, h, h",
+		addShiftedSigma(a.bigSigma0, true, "a", "h"))
+	fmt.Print("// func hashFourPadded(digests *[4][64]byte, messages *[4]paddedMessage, blockCount int)\nTEXT ·hashFourPadded(SB), 0, $2848-24\n")
+	emit("MOVQ messages+8(FP), SI; MOVQ blockCount+16(FP), CX; LEAQ 31(SP), DI; ANDQ $-32, DI")
+	for index := range 8 {
+		emit("VPBROADCASTQ initial512<>+%d(SB), Y%d", 8*index, index)
+	}
+	fmt.Print("block:\n")
+	for index := range 8 {
+		emit("VMOVDQU Y%d, %d(DI)", index, 32*index)
+	}
+	for quarter := range 4 {
+		emit("VBROADCASTI128 byteSwap512<>(SB), Y12")
+		for lane := range 4 {
+			emit("VMOVDQU (%d*const_paddedMessageBytes+%d)(SI), Y%d; VPSHUFB Y12, Y%[3]d, Y%[3]d", lane, 32*quarter, 8+lane)
+		}
+		transposeFour(8)
+		for word := range 4 {
+			emit("VMOVDQU Y%d, %d(DI)", 8+word, 32*(8+4*quarter+word))
+		}
+	}
+	emit("LEAQ constants512<>(SB), AX; LEAQ (8*32)(DI), DX")
+	// Each pass runs 8 rounds. The first 8 passes also extend the schedule, which overlaps the latency of the rounds.
+	for _, loop := range []struct {
+		label     string
+		passCount int
+	}{{"scheduled", 8}, {"last", 2}} {
+		fmt.Printf("\tMOVL $%d, BX\n%s:\n", loop.passCount, loop.label)
+		state := strings.Fields("Y0 Y1 Y2 Y3 Y4 Y5 Y6 Y7")
+		for round := range 8 {
+			if emit("ROUND_FOUR(%s, %d)", strings.Join(state, ", "), round); loop.label == "scheduled" {
+				emit("SCHEDULE_FOUR(%d)", 32*(16+round))
+			}
+			state = slices.Concat(state[7:], state[:7])
+		}
+		emit("ADDQ $(8*8), AX; ADDQ $(8*32), DX; DECL BX; JNZ %s", loop.label)
+	}
+	for index := range 8 {
+		emit("VPADDQ %d(DI), Y%d, Y%[2]d", 32*index, index)
+	}
+	emit("ADDQ $128, SI; DECQ CX; JNZ block; MOVQ digests+0(FP), DX; VBROADCASTI128 byteSwap512<>(SB), Y8")
+	for half := range 2 {
+		transposeFour(4 * half)
+		for lane := range 4 {
+			emit("VPSHUFB Y8, Y%d, Y9; VMOVDQU Y9, %d(DX)", 4*half+lane, 64*lane+32*half)
+		}
+	}
+	fmt.Print("\tVZEROUPPER\n\tRET\n")
 }
 
 func main() {
@@ -287,5 +377,6 @@ func main() {
 		a.emitCompressLanes()
 	}
 	emitHashPairs()
-	emitHashTwo()
+	emitCompressTwo()
+	emitHashFour()
 }

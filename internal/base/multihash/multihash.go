@@ -1,4 +1,4 @@
-// Package multihash computes many independent SHA-2 digests at once, with AVX-512 or the SHA extension where the processor has
+// Package multihash computes many independent SHA-2 digests at once, with AVX-512, AVX2 or the SHA extension where the processor has
 // them. Every function returns what the standard library does. See journal/multi-buffer-hashing.md.
 package multihash
 

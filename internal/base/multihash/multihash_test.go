@@ -39,6 +39,7 @@ func TestHashMessagesEqualsTheStandardLibrary(t *testing.T) {
 	forEachPath(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		requireStandardDigests(t, make([][]byte, 20))
+		requireStandardDigests(t, newMessages(3, func(index int) int { return 150_000 + 777*index }))
 		for length := range 400 {
 			requireStandardDigests(t, newMessages(17, func(int) int { return length }))
 		}

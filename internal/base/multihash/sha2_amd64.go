@@ -1,13 +1,10 @@
 package multihash
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"unsafe"
 
-	"github.com/klauspost/cpuid/v2"
 	"github.com/prysmaticlabs/gohashtree"
 	"golang.org/x/sys/cpu"
 )
@@ -16,8 +13,6 @@ const (
 	maxLaneCount = 16
 	// maxLaneBytes keeps the bit length of a message within 32 bits.
 	maxLaneBytes = 1 << 28
-	// minPaddingBytes is the padding byte and the length field of SHA-256.
-	minPaddingBytes = 9
 	// With fewer busy lanes than these, hashing one message at a time is faster.
 	minBusyLanes256, minBusyLanes512, minBusyPairLanes = 7, 2, 8
 	// maxPairsPerCall bounds the time for which gohashtree's assembly, which cannot be preempted, delays the garbage collector.
@@ -26,12 +21,6 @@ const (
 
 // hasAVX512 is false under GODEBUG=cpu.avx512f=off.
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
-
-// hasSHA needs another library, since package cpu does not report that extension.
-var hasSHA = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
-
-// paddedMessage holds a short message with the padding of SHA-256. For a longer one, interleaving gains little.
-type paddedMessage [4 * 64]byte
 
 // laneSet holds one message in each lane. The assembly reads its layout from go_asm.h.
 type laneSet struct {
@@ -55,9 +44,6 @@ func compressLanes512(set *laneSet) (finishedLanes uint32)
 
 //go:noescape
 func hashPairLanes(parents *[maxLaneCount][32]byte, children *[2 * maxLaneCount][32]byte)
-
-//go:noescape
-func hashTwoPadded(firstDigest, secondDigest *[32]byte, first, second *paddedMessage, blockCount int)
 
 // HashPairs sets parents[i] to SHA-256(children[2i] || children[2i+1]). Both may start at the same address.
 func HashPairs(parents, children [][32]byte) {
@@ -86,43 +72,10 @@ func hashInLanes256(digests [][32]byte, messages [][]byte) (laneLimit int) {
 	return laneLimit
 }
 
-// hashTwoAtATime hashes the messages that fit a paddedMessage, each together with another of its block count.
-func hashTwoAtATime(digests [][32]byte, messages [][]byte) (laneLimit int) {
-	const maxLength = len(paddedMessage{}) - minPaddingBytes
-	var first, second paddedMessage
-	var pendingNumbers [len(paddedMessage{})/64 + 1]int // By block count, the index plus 1 of a message without a partner.
-	for index, message := range messages {
-		if len(message) > maxLength {
-			continue
-		}
-		blockCount := (len(message) + minPaddingBytes + 63) / 64
-		partner := pendingNumbers[blockCount] - 1
-		if partner < 0 {
-			pendingNumbers[blockCount] = index + 1
-			continue
-		}
-		pendingNumbers[blockCount] = 0
-		first.setMessage(messages[partner], blockCount)
-		second.setMessage(message, blockCount)
-		hashTwoPadded(&digests[partner], &digests[index], &first, &second, blockCount)
-	}
-	for _, number := range pendingNumbers {
-		if number > 0 {
-			digests[number-1] = sha256.Sum256(messages[number-1])
-		}
-	}
-	return maxLength
-}
-
-func (p *paddedMessage) setMessage(message []byte, blockCount int) {
-	for block := len(message) / 64; block < blockCount; block++ {
-		*(*[64]byte)(p[64*block:]) = [64]byte{}
-	}
-	p[copy(p[:], message)] = 0x80
-	binary.BigEndian.PutUint64(p[64*blockCount-8:], 8*uint64(len(message)))
-}
-
 func hashInLanes512(digests [][64]byte, messages [][]byte) (laneLimit int) {
+	if !hasAVX512 && hasAVX2 {
+		return hashFourAtATime(digests, messages)
+	}
 	return hashInLanes(digests, messages, minBusyLanes512)
 }
 

@@ -4,10 +4,10 @@ import "testing"
 
 // forEachPath runs test with each extension that the processor has, and with none.
 func forEachPath[T interface{ Run(string, func(T)) bool }](t T, test func(T)) {
-	isSHASupported, isAVX512Supported := hasSHA, hasAVX512
-	hasSHA, hasAVX512 = false, false
+	isSHASupported, isAVX2Supported, isAVX512Supported := hasSHA, hasAVX2, hasAVX512
+	hasSHA, hasAVX2, hasAVX512 = false, false, false
 	t.Run("plain", test)
-	if hasSHA = isSHASupported; hasSHA {
+	if hasSHA, hasAVX2 = isSHASupported, isAVX2Supported; hasSHA || hasAVX2 {
 		t.Run("sha", test)
 	}
 	if hasAVX512 = isAVX512Supported; hasAVX512 {
