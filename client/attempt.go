@@ -18,21 +18,23 @@ var errStreamEnded = errors.New("the stream ended without a result")
 
 // attempt is one SubmitBatches request to one node.
 type attempt struct {
-	node        *node
-	batches     []*outgoingBatch
-	cancel      context.CancelFunc
-	sendTime    time.Time
+	node     *node
+	batches  []*outgoingBatch
+	cancel   context.CancelFunc
+	sendTime time.Time
+	// sendHeight is the verified height at sendTime.
+	sendHeight  types.Height
 	upload      *upload
 	isAtOwnNode bool
-	// isWatchOnly says that the node only returns receipts, and that no batch relies on the attempt.
-	isWatchOnly bool
+	// watched, if set, is the attempt on which the batches rely. The node of this one only returns their receipts.
+	watched *attempt
 	// check is the weakest state of the batches at sendTime.
 	check checkState
 	// answerDelay after sendTime, the first message is due.
 	answerDelay time.Duration
 	// The remaining fields belong to the delivery loop. overdueHeight is when the receipts are due.
-	overdueHeight            types.Height
-	hasAnswered, hasReceipts bool
+	overdueHeight                            types.Height
+	hasAnswered, hasReceipts, isWatchDecided bool
 	// stall is why the attempt was abandoned, if it was.
 	stall stall
 	// omissionTime is when the client first saw a block that should have had the batches.
@@ -49,7 +51,7 @@ func (a *attempt) hasPendingBatch() bool {
 // recordWindows applies the node's claim about the firm of the batches. Admin actions have another window.
 func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
 	for _, window := range windows {
-		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAdminAction() && !a.isWatchOnly {
+		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAdminAction() && a.watched == nil {
 			first.getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
 		}
 	}
@@ -97,7 +99,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attem
 func (c *Client) receiveResults(ctx context.Context, a *attempt, report func(attemptEvent)) error {
 	// The receipt queue fetches first outcomes, so that no result of this call waits for a read of an old block.
 	message := &zuvarov1.SubmitBatchesRequest{
-		Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true, RequiresLocalCheck: a.check.isPending(), IsWatchOnly: a.isWatchOnly,
+		Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true, RequiresLocalCheck: a.check.isPending(), IsWatchOnly: a.watched != nil,
 		// A merged result has no is_repeat, which the submitter of a draft may need.
 		AcceptsMergedResults: !slices.ContainsFunc(a.batches, func(batch *outgoingBatch) bool { return batch.entries[0].isCosigned() }),
 	}

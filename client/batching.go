@@ -101,7 +101,7 @@ func (j *job) signAndDeliver(entries []*entry, coveredHeight types.Height, check
 	var checked checkedBlock
 	if slices.ContainsFunc(entries, func(e *entry) bool { return !e.isCosigned() }) {
 		var err error
-		if checked, err = j.chooseCheckedBlock(j.ctx, coveredHeight); err != nil {
+		if checked, err = j.chooseCheckedBlock(j.ctx, j.limitCheckedHeight(entries, coveredHeight)); err != nil {
 			j.failEntries(StatusUnknown, err, entries...)
 			return
 		}

@@ -53,6 +53,7 @@ type chainTracker struct {
 	*epochFollower
 	saved             *savedBlocks
 	lineage           lineage
+	clock             heightClock
 	stopAtFork        func(first, second *provenBlock) error
 	verificationCount atomic.Uint64
 	// verificationMutex makes concurrent receipts of one block wait for one verification.
@@ -261,5 +262,8 @@ func (t *chainTracker) addBlock(block *provenBlock) {
 	if height >= t.height {
 		t.saved.scheduleSave(block, t.saveAndCompareBlock)
 	}
-	t.height = max(t.height, height)
+	if height > t.height {
+		t.height = height
+		t.clock.recordRise(height)
+	}
 }

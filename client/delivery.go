@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ const (
 	maxAbandonedAttempts = 2
 	// maxAnswerDelay bounds the wait for a first answer, which the stalls of an outage would otherwise raise to a minute.
 	maxAnswerDelay = 2 * maxHedgeDelay
-	// minWatchGain is the difference of round trips from which receipts are worth a second request, to a near node.
+	// minWatchGain is the difference of round trips and lags from which receipts are worth a request to a second node.
 	minWatchGain = 60 * time.Millisecond
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
@@ -61,7 +62,7 @@ func (j *job) deliverBatches(batches []*outgoingBatch, checked checkedBlock) {
 	for d.sendDueBatches(ctx); d.pendingCount > 0; {
 		select {
 		case event := <-d.events:
-			d.handleEvent(ctx, event)
+			d.handleEvent(event)
 		case check := <-d.lateChecks:
 			d.handleLateCheck(check)
 		case <-ticker.C:
@@ -70,6 +71,7 @@ func (j *job) deliverBatches(batches []*outgoingBatch, checked checkedBlock) {
 			d.failPendingBatches()
 		}
 		d.sendDueBatches(ctx)
+		d.startWatches(ctx)
 		j.checkLater(d.rechecks, 0)
 		d.rechecks = nil
 		if next := d.getReviewInterval(); next != interval {
@@ -146,11 +148,12 @@ func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *u
 	answerDelay := (d.pool.getSilenceLimit(entryNode) + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
 	a := &attempt{
-		node: entryNode, batches: due, cancel: cancel, sendTime: time.Now(), upload: upload, isAtOwnNode: d.firm != nil && entryNode.isOwnedBy(d.firm.Firm),
+		node: entryNode, batches: due, cancel: cancel, sendTime: time.Now(), sendHeight: d.chain.getHeight(), upload: upload,
+		isAtOwnNode: d.firm != nil && entryNode.isOwnedBy(d.firm.Firm),
 		answerDelay: min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)) + upload.allowance,
 	}
-	if verifiedHeight := d.chain.getHeight(); verifiedHeight > 0 {
-		a.overdueHeight = verifiedHeight + overdueBlockCount<<getSlowdown(d.overdueCount)
+	if a.sendHeight > 0 {
+		a.overdueHeight = a.sendHeight + overdueBlockCount<<getSlowdown(d.overdueCount)
 	}
 	for _, batch := range due {
 		batch.setAttempt(a)
@@ -160,25 +163,43 @@ func (d *delivery) startAttempt(entryNode *node, due []*outgoingBatch, upload *u
 	go d.runAttempt(ctx, a, d.events)
 }
 
-// watchNearNode also asks a near node for the receipts of a, which a distant one has answered. ctx ends with the delivery.
-func (d *delivery) watchNearNode(ctx context.Context, a *attempt) {
-	if a.node.getRoundTrip() < minWatchGain || d.queue.commits.getProgress().isOverloaded() {
-		return
+// startWatches asks a second node for the receipts of each answered attempt whose node is distant or lags. ctx ends with the delivery.
+func (d *delivery) startWatches(ctx context.Context) {
+	for _, a := range d.attempts {
+		if a.isWatchDecided || !a.hasAnswered || a.isAbandoned() || (a.node.getRoundTrip() < minWatchGain && !a.node.hasLag()) {
+			continue
+		}
+		// Only the entry node can tell whether the submitter of a draft was the first.
+		batches := slices.DeleteFunc(slices.Clone(a.batches), func(batch *outgoingBatch) bool {
+			return batch.attempt != a || batch.check.isPending() || batch.entries[0].isCosigned()
+		})
+		if len(batches) == 0 {
+			continue
+		}
+		a.isWatchDecided = true
+		if n := d.selectWatchNode(a.node); n != nil {
+			ctx, cancel := context.WithCancel(ctx)
+			watch := &attempt{node: n, batches: batches, cancel: cancel, sendTime: a.sendTime, upload: a.upload, hasAnswered: true, watched: a}
+			go d.runAttempt(ctx, watch, d.events)
+		}
 	}
-	nodes, nearCount := rankEntryNodes(d.pool.getEntryCandidates())
-	// Only the entry node can tell whether the submitter of a draft was the first.
-	batches := slices.DeleteFunc(slices.Clone(a.batches), func(batch *outgoingBatch) bool {
-		return batch.attempt != a || batch.check.isPending() || batch.entries[0].isCosigned()
+}
+
+// selectWatchNode returns a node whose receipts arrive sooner than those of entryNode, or nil. The rows of an overloaded firm
+// wait for the window of its entry node, which a watch does not return.
+func (d *delivery) selectWatchNode(entryNode *node) *node {
+	if d.queue.commits.getProgress().isOverloaded() && !entryNode.isTooSlowAsEntry() {
+		return nil
+	}
+	// The nodes of one operator may share the slow machine.
+	excludedNodes := slices.DeleteFunc(slices.Clone(d.pool.nodes), func(n *node) bool {
+		return n != entryNode && (n.Firm == "" || n.Firm != entryNode.Firm || !entryNode.hasLag())
 	})
-	if len(batches) == 0 || nearCount == 0 || a.node.getRoundTrip()-nodes[0].getRoundTrip() < minWatchGain {
-		return
+	n := d.pool.selectEntryNode(excludedNodes, d.queue)
+	if n.isHealthy() && entryNode.getRoundTrip()+entryNode.lag.getDelay()-n.getRoundTrip()-n.lag.getDelay() >= minWatchGain {
+		return n
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	watch := &attempt{
-		node: nodes[d.pool.selectionCount.Add(1)%uint64(min(nearCount, foreignEntryNodeCount))], batches: batches,
-		cancel: cancel, sendTime: a.sendTime, upload: a.upload, hasAnswered: true, isWatchOnly: true,
-	}
-	go d.runAttempt(ctx, watch, d.events)
+	return nil
 }
 
 // getSlowdown returns how often a wait is doubled. The first resend is not slowed down: two nodes of one machine fail together.
@@ -192,7 +213,7 @@ func appendNodeOnce(nodes []*node, n *node) []*node {
 	return append(excludeNodes(nodes, []*node{n}), n)
 }
 
-func (d *delivery) handleEvent(ctx context.Context, event attemptEvent) {
+func (d *delivery) handleEvent(event attemptEvent) {
 	a := event.attempt
 	if event.err != nil {
 		if !errors.Is(event.err, errStreamEnded) {
@@ -217,7 +238,6 @@ func (d *delivery) handleEvent(ctx context.Context, event attemptEvent) {
 		a.upload.recordAnswer(a.node.getRoundTrip())
 		d.pool.recordResponseTime(a.node, time.Since(a.sendTime))
 		a.node.peakDelay.recordDelay(time.Since(a.sendTime) - a.node.getTransitTime() - a.upload.allowance)
-		d.watchNearNode(ctx, a)
 	}
 }
 
@@ -320,8 +340,9 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 		return
 	}
 	d.markDone(batch)
-	a.node.receiptHeight.Store(uint64(header.Context.Height))
-	d.stalls.recordReceipts(a, &d.queue.commits, d.signingTime)
+	entryAttempt := cmp.Or(a.watched, a)
+	entryAttempt.node.receiptHeight.Store(uint64(header.Context.Height))
+	d.stalls.recordReceipts(entryAttempt, &d.queue.commits, d.signingTime)
 	if d.kind != backlogJob {
 		d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	}
@@ -380,7 +401,10 @@ func (d *delivery) abandonStalledAttempts() {
 		}
 		// An own node that delivers receipts has a queue. Avoiding it would add a check and an attestation to each batch of a busy firm.
 		hasMissedBlocks := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && (!a.isAtOwnNode || !d.stalls.isDelivering(a.node, verifiedHeight))
-		if a.stall = d.stalls.findStall(a, d.stallCount == 0, hasMissedBlocks); a.isAbandoned() {
+		if a.stall = d.stalls.findStall(a, d.stallCount == 0, hasMissedBlocks); a.stall == noStall && d.isDelayedByLag(a) {
+			a.stall = lagStall
+		}
+		if a.isAbandoned() {
 			d.abandonAttempt(a)
 		}
 	}

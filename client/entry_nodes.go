@@ -19,10 +19,17 @@ const (
 // listOwnNodes returns the own nodes of f that should get its batches. With needsIndex, they must be able to check its references.
 func (c *Client) listOwnNodes(f *firm, failedNodes []*node, needsIndex bool) []*node {
 	failoverDelay := c.stalls.getFailoverDelay(&f.queue.commits)
-	return slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
+	nodes := preferPromptNodes(slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
 		return n.isAvoidedAsEntry() || n.isDownFor(failoverDelay) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes) ||
 			(needsIndex && (!n.mayIndex(f.Firm) || time.Since(n.checkFailureTime.getTime()) < checkFailureMemory))
-	})
+	}))
+	isAlternative := func(n *node) bool {
+		return !n.isOwnedBy(f.Firm) && n.isPromptEntry()
+	}
+	if len(nodes) > 0 && nodes[0].isTooSlowAsEntry() && slices.ContainsFunc(c.pool.nodes, isAlternative) {
+		return nil
+	}
+	return nodes
 }
 
 // selectOwnNode returns a nearest own node of f, which may be nil, that is not among failedNodes. However far it is, it is no slower
@@ -92,7 +99,7 @@ func (p *nodePool) selectEntryNode(previousNodes []*node, queue *firmQueue) *nod
 	if others := slices.DeleteFunc(slices.Clone(candidates), func(n *node) bool { return n.mayHaveFailedWith(previousNodes) }); len(others) > 0 {
 		candidates = others
 	}
-	candidates, nearCount := rankEntryNodes(candidates)
+	candidates, nearCount := rankEntryNodes(preferPromptNodes(candidates))
 	// The client's firms start at different nodes, among those that have never refused or withheld a batch.
 	blamelessCount := slices.IndexFunc(candidates[:nearCount], func(n *node) bool { return !n.getEntryPenaltyEnd().IsZero() })
 	if blamelessCount >= 0 {

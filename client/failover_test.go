@@ -161,3 +161,20 @@ func TestUncertifiedBranchIsNoFork(t *testing.T) {
 		t.Errorf("%d nodes agree, error %v", agreeingCount, err)
 	}
 }
+
+func TestRowsSettleOnceWhileTheOwnNodeIsBlocksBehind(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	c := f.newClient(0)
+	f.waitForBlocks(8)
+	f.setFaults(nodeFaults{lagHeights: 6}, 0)
+	for round := range 10 {
+		rows := newRows(0, fmt.Sprint("round-", round, "-"), 20)
+		f.requireStatus(client.StatusSettled, f.settleEach(c, rows)...)
+		for _, result := range f.settleEach(c, rows) {
+			if f.requireStatus(client.StatusSettled, result); !result.IsRepeat {
+				t.Fatalf("a rerun of round %d is no repeat", round)
+			}
+		}
+	}
+}

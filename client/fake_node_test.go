@@ -29,6 +29,8 @@ type nodeFaults struct {
 	isPaused bool
 	// roundTrip delays every request.
 	roundTrip time.Duration
+	// lagHeights keeps the node that many blocks behind the chain.
+	lagHeights int
 	// frozenHeight, if set, cuts the node off at that height.
 	frozenHeight types.Height
 	// failsReadBarrier makes the node admit that it may be behind, as an honest one that is cut off does.
@@ -170,6 +172,7 @@ func (n *fakeNode) getView() (view *proofchain.Chain) {
 	if faults.branch != nil {
 		return faults.branch
 	}
+	view.Blocks = view.Blocks[:max(len(view.Blocks)-faults.lagHeights, 1)]
 	if faults.frozenHeight > 0 {
 		view.Blocks = view.Blocks[:faults.frozenHeight]
 	}

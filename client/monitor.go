@@ -68,11 +68,11 @@ func (c *Client) monitorNodes() {
 	}
 }
 
-// startProbes probes the entry nodes, their standbys, and the nodes with open requests or with few probes. Every slowProbeFactor-th
+// startProbes probes the entry nodes, their standbys, lagging own nodes, and those with open requests or few probes. Every slowProbeFactor-th
 // tick adds those that are down, and one more in turn, whose distance may have changed. Behind slow uploads, only that tick sends probes.
 func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
 	c.pool.updateNetworkDelay()
-	selected, _ := rankEntryNodes(c.pool.getEntryCandidates())
+	selected, _ := rankEntryNodes(preferPromptNodes(c.pool.getEntryCandidates()))
 	selected = selected[:min(len(selected), 1+standbyNodeCount)]
 	includesDownNodes := len(selected) < 2 || tickCount%slowProbeFactor == 0
 	if tickCount%slowProbeFactor == 0 {
@@ -82,7 +82,8 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 	initialCount := 0
 	for _, n := range c.pool.nodes {
 		probe := probes[n]
-		isNeeded := slices.Contains(selected, n) || n.openRequestCount.Load() > 0 || n.needsProbe.Load() || (includesDownNodes && !n.isHealthy())
+		isNeeded := slices.Contains(selected, n) || n.openRequestCount.Load() > 0 || n.needsProbe.Load() ||
+			(includesDownNodes && !n.isHealthy()) || (n.hasLag() && c.isOwnNode(n))
 		switch {
 		case !probe.startTime.IsZero():
 			// A probe fits any congestion window, so it needs only one round trip.
@@ -102,6 +103,9 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 	}
 }
 
+// isOwnNode reports whether n is an own node of one of the client's firms.
+func (c *Client) isOwnNode(n *node) bool { return n.IsOwn || c.firms[n.Firm] != nil }
+
 // probeNode updates the health of n, and returns the height that it claims.
 func (c *Client) probeNode(n *node, previousClaim types.Height, uploadDelay time.Duration) types.Height {
 	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout+uploadDelay)
@@ -116,6 +120,7 @@ func (c *Client) probeNode(n *node, previousClaim types.Height, uploadDelay time
 		n.peakDelay.recordDelay(time.Since(startTime) - n.getRoundTrip() - uploadDelay)
 	}
 	n.recordRoundTrip(time.Since(startTime))
+	c.recordHeight(n, types.Height(response.Msg.GetHeight()), startTime)
 	n.recordStatus(response.Msg, verifiedHeight, c.pool.getMaxLag(n)-probeInterval/10)
 	// No receipt has shown this height for a whole probe interval. Proving it exposes the nodes that lag.
 	if previousClaim > c.chain.getHeight() {

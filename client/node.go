@@ -56,11 +56,14 @@ type node struct {
 	// roundTrip is in nanoseconds.
 	roundTrip atomic.Int64
 	peakDelay peakDelay
+	// lag is how long the node has lately been below the verified height, and claimedHeight that of its latest status.
+	lag           peakDelay
+	claimedHeight atomic.Uint64
 	// convictedFirms is the claim of the node's latest status, or nil.
 	convictedFirms atomic.Pointer[[]string]
 	downloads      downloadMeter
 	bodyLimit      bodyLimit
-	// receiptTime is when the node last sent the receipts of a batch, and receiptHeight their height.
+	// receiptTime is when the receipts of a batch that the node admitted last arrived, and receiptHeight their height.
 	receiptTime   latestTime
 	receiptHeight atomic.Uint64
 	// checkFailureTime is when its index last failed to decide a batch that was submitted first.
@@ -77,9 +80,10 @@ type node struct {
 	// indexedFirms is valid once hasStatus is set.
 	hasStatus    bool
 	indexedFirms []string
-	// lagTarget is a verified height that the node has been below since lagStart.
+	// lagTarget is a verified height that the node has been below since lagStart. usualLag is its lag at that time.
 	lagTarget types.Height
 	lagStart  time.Time
+	usualLag  time.Duration
 	tokens    map[string]token
 }
 
@@ -191,7 +195,8 @@ func (n *node) recordFailure(err error) {
 	}
 }
 
-// recordStatus applies a probe's answer. A node that stays below a verified height for maxLag is cut off or slow.
+// recordStatus applies a probe's answer. A node that stays below a verified height for maxLag longer than
+// twice its usual lag is cut off or has stalled.
 func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight types.Height, maxLag time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -199,9 +204,9 @@ func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight t
 	n.hasStatus, n.statusTime, n.indexedFirms = true, now, status.GetIndexedFirms()
 	n.convictedFirms.Store(&status.ConvictedFirms)
 	if height >= n.lagTarget {
-		n.lagTarget, n.lagStart = verifiedHeight, now
+		n.lagTarget, n.lagStart, n.usualLag = verifiedHeight, now, n.lag.getDelay()
 	}
-	isLagging := height < n.lagTarget && now.Sub(n.lagStart) >= maxLag
+	isLagging := height < n.lagTarget && now.Sub(n.lagStart) >= maxLag+2*n.usualLag
 	isDown := !status.GetIsReady() || isLagging || now.Before(n.avoidUntil)
 	if n.isDown && !isDown && now.Sub(n.downTime) > returnPenalty && n.avoidAsEntryUntil.Before(now.Add(returnPenalty)) {
 		n.avoidAsEntryUntil = now.Add(returnPenalty)

@@ -32,6 +32,8 @@ const (
 	downStall
 	// omissionStall: blocks lack the batches, and no queue explains that.
 	omissionStall
+	// lagStall: a block lacks the batches, and the node is too slow as an entry.
+	lagStall
 )
 
 // stallDetector tells a failed entry node from a busy chain, by probes and verified receipts, never by a node's claim.
