@@ -16,11 +16,6 @@ const (
 	undeferredHeightPeriod = 4
 )
 
-// firstUnmarkedRound is the round from which a new block without the marker is acceptable at the stop for types.Protocol5. Rounds end
-// only if a quorum takes part, so some of it passes the stop on release 0.5.0. The chain then stays in types.Protocol4 instead
-// of stalling. See journal/protocol-5.md.
-const firstUnmarkedRound = 8
-
 // isVotableBlock excludes a block that lacks a due upgrade marker. It stays valid, because a quorum may have committed it.
 func (s *candidateSet) isVotableBlock(block *candidate) bool {
 	return block.isValid() && (!s.view.IsProtocol4Due || block.manifest.Report.IsUpgradeMarker())
@@ -35,7 +30,7 @@ func (s *candidateSet) hasUnmarkedLock() bool {
 }
 
 func (s *candidateSet) isAcceptableNewBlock(block *candidate) bool {
-	if s.view.IsProtocol5Due && !block.manifest.Report.IsUpgradeMarker() && s.round.number < firstUnmarkedRound {
+	if s.view.IsProtocol5Due && !block.manifest.Report.IsUpgradeMarker() && !s.releases.isUpgradeBlocked() {
 		return false
 	}
 	payload := &block.manifest.Header.Payload

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -82,18 +83,53 @@ func TestUnmarkedBlockGetsNoVoteAtTheStopButCommitsOnItsCertificate(t *testing.T
 	h.expect(h.certify(unmarked.Header.GetStatement(types.Precommit, 2)), "commit")
 }
 
-func TestUnmarkedBlockAtTheStopForProtocol5NeedsAPolkaOrALateRound(t *testing.T) {
-	const firstUnmarkedRound = 8
+func newHarnessAtTheStopForProtocol5(t *testing.T) *harness {
 	h := newHarness(t)
 	h.view.Protocol, h.view.IsProtocol5Due = types.Protocol4, true
+	return h
+}
+
+// answerReleasePoll lets validators answer as release 0.5.0 does.
+func (h *harness) answerReleasePoll(validators ...modelscheme.Key) {
+	for _, key := range validators {
+		h.deliver(int(key), &consensus.PositionResponse{Nonce: consensus.ReleasePollNonce, Position: consensus.Position{Height: 1}})
+	}
+}
+
+func TestLostRoundsAndAFaultyMinorityDoNotCancelTheUpgradeToProtocol5(t *testing.T) {
+	h := newHarnessAtTheStopForProtocol5(t)
 	unmarked := h.newBlock(1, 2)
 	h.expect(h.propose(unmarked, 2), "complaint, timeout")
-	h.endRound(2)
+	h.expect(h.endRound(2), "*consensus.PositionRequest, sync, lock false")
 	h.expect(h.propose(unmarked, 3, 2), "prevote")
 	h.endRound(3)
 	h.expect(h.propose(h.newBlock(2, 4).WithUpgradeMarker(), 4), "prevote")
-	h.endRound(firstUnmarkedRound - 2)
-	h.expect(h.propose(h.newBlock(3, firstUnmarkedRound-1), firstUnmarkedRound-1), "timeout")
-	h.endRound(firstUnmarkedRound - 1)
-	h.expect(h.propose(h.newBlock(4, firstUnmarkedRound), firstUnmarkedRound), "prevote")
+	h.answerReleasePoll(h.getOthers()[:3]...)
+	for round := types.Round(5); round < 50; round++ {
+		if h.endRound(round - 1); h.view.GetProposer(round) != h.self {
+			h.expect(h.propose(h.newBlock(types.Time(round), round), round), "timeout")
+		}
+	}
+	h.expect(h.deliver(int(h.getOthers()[0]), &consensus.PositionRequest{Nonce: consensus.ReleasePollNonce}), "")
+}
+
+func TestUnmarkedBlockGetsAPrevoteOnlyWhileAThirdVotesWithTheEarlierRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLastWaiting, isLastReplaced bool
+		expectedSteps                 string
+	}{"voting": {expectedSteps: "prevote"}, "waiting at the stop": {true, false, "timeout"}, "replaced": {false, true, "timeout"}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessAtTheStopForProtocol5(t)
+			voters, earlier := h.getOthers(), h.getOthers()[5:]
+			if test.isLastWaiting {
+				voters = voters[:8]
+			}
+			timeouts := chaintest.SignStatement(h.view, types.Statement{Type: types.Timeout, Height: 1, Round: 2}, voters...)
+			h.deliver(int(voters[0]), &consensus.CertificateMessage{Certificate: timeouts})
+			if h.answerReleasePoll(earlier...); test.isLastReplaced {
+				h.machine.HandleLinkChange(h.getPeer(int(earlier[3])), false)
+			}
+			h.expect(h.propose(h.newBlock(1, 3), 3), test.expectedSteps)
+		})
+	}
 }

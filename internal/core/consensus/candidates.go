@@ -42,7 +42,8 @@ func (c *candidate) isValid() bool { return c != nil && c.check != nil && c.chec
 // candidateSet obtains and holds the blocks that the proposals and certificates of the height name.
 type candidateSet struct {
 	*environment
-	clocks *clockPoll
+	clocks   *clockPoll
+	releases *releasePoll
 
 	blocks []*candidate
 	// lastDeferredDeadline is BuildBlock.LastDeferredDeadline.

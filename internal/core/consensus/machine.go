@@ -28,6 +28,7 @@ type Machine struct {
 	// Each component uses only those above it.
 	filter       *peerFilter
 	clocks       *clockPoll
+	releases     *releasePoll
 	candidates   *candidateSet
 	guard        *signingGuard
 	timer        *roundTimer
@@ -52,7 +53,8 @@ func NewMachine(config Config) *Machine {
 	m.filter = &peerFilter{environment: shared, distrustedUntil: map[transport.PeerID]time.Duration{}, distrustCounts: map[transport.PeerID]int{}}
 	tallies := &tallyFactory{environment: shared, filter: m.filter, dispatchMessage: m.dispatchMessage, applyRules: m.applyRules}
 	m.clocks = &clockPoll{environment: shared, refusedFirms: map[string]bool{}}
-	m.candidates = &candidateSet{environment: shared, clocks: m.clocks}
+	m.releases = &releasePoll{environment: shared, voters: map[transport.PeerID]bool{}, responders: map[transport.PeerID]bool{}}
+	m.candidates = &candidateSet{environment: shared, clocks: m.clocks, releases: m.releases}
 	m.guard = &signingGuard{environment: shared, candidates: m.candidates, record: config.Record}
 	m.timer = &roundTimer{environment: shared}
 	m.reachability = &reachabilityTracker{environment: shared}
@@ -116,6 +118,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	m.prober.recordParent()
 	m.height = heightState{contextHash: view.Context.GetHash(), parentManifest: m.candidates.findCommittedManifest(parentCommit), enteredAt: m.getNow(), seenAt: never}
 	m.candidates.clearCandidates()
+	m.releases.resetPoll()
 	m.votes.clearTallies()
 	m.timeouts.resetTimeoutCount()
 	m.complaints.updateComplaints()
@@ -137,6 +140,7 @@ func (m *Machine) startRound() {
 	m.complaints.resetJudgment()
 	m.proposer.stopProposing()
 	m.lag.allowReplay()
+	m.releases.pollVoters()
 }
 
 // HandleMessage processes a message that peer sent over an authenticated link.
@@ -199,8 +203,13 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 	case *ClockResponse:
 		m.clocks.handleClockResponse(peer, message)
 	case *PositionRequest:
-		m.guard.handlePositionRequest(peer, message.Nonce)
+		if message.Nonce != ReleasePollNonce {
+			m.guard.handlePositionRequest(peer, message.Nonce)
+		}
 	case *PositionResponse:
+		if message.Nonce == ReleasePollNonce {
+			m.releases.recordResponse(peer)
+		}
 		m.reachability.recordPeerHeight(peer, message.Position.Height)
 		m.fence.handlePositionResponse(peer, message)
 	}
@@ -259,6 +268,7 @@ func (m *Machine) replayDeferred() bool {
 
 // HandleLinkChange reports that the link to peer went up or down. A new link is sent what it may have missed.
 func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
+	m.releases.forgetPeer(peer)
 	if m.prober.forgetProbes(peer); isUp {
 		m.timeouts.lastLinkAt = m.getNow()
 		m.sendToPeer(peer, &StatusMessage{Position: m.getPosition()})

@@ -31,7 +31,7 @@ const (
 	MissingSignerRecord
 	MissingUpgrade
 	MissingKey
-	// NoObstacleAtStop accompanies CanVote at the stop for types.Protocol4. Release 0.4.0 claims CanVote there too, and never sends this.
+	// NoObstacleAtStop accompanies CanVote at the stop for types.Protocol4 or 5. The release before that protocol can claim CanVote there too, but not this.
 	NoObstacleAtStop
 )
 

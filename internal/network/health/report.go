@@ -111,6 +111,8 @@ type Observation struct {
 	OldProtocol types.ProtocolVersion
 	// IsProtocol4Due says that the node is at that stop, and RunsProtocol4 that the chain runs types.Protocol4.
 	IsProtocol4Due, RunsProtocol4 bool
+	// IsProtocol5Due says that the node is at the stop for types.Protocol5.
+	IsProtocol5Due bool
 	// HasUnmarkedLock says that the node is at that stop, and has locked a block without the upgrade marker.
 	HasUnmarkedLock bool
 	Validators      *types.ValidatorSet
@@ -316,9 +318,9 @@ func (o *Observation) isRefused() bool {
 	return o.IsStalled && 3*o.RefusingPower > o.Validators.GetTotalPower()
 }
 
-// isOfEarlierRelease reports whether a validator votes at a stalled stop for types.Protocol4, and may do so in protocol 3.
+// isOfEarlierRelease reports whether a validator votes at a stalled stop for types.Protocol4 or 5, and may do so in the protocol before it.
 func (o *Observation) isOfEarlierRelease(answer Answer, _ bool) bool {
-	return o.IsProtocol4Due && o.IsStalled && answer.CanVote && answer.Height == o.State.Height && answer.Obstacle != NoObstacleAtStop
+	return (o.IsProtocol4Due || o.IsProtocol5Due) && o.IsStalled && answer.CanVote && answer.Height == o.State.Height && answer.Obstacle != NoObstacleAtStop
 }
 
 func (o *Observation) explainMissingVotes() string {
@@ -329,6 +331,8 @@ func (o *Observation) explainMissingVotes() string {
 	silentNames, _ := o.listValidators(func(_ Answer, hasAnswered bool) bool { return !hasAnswered })
 	_, earlierReleasePower := o.listValidators(o.isOfEarlierRelease)
 	switch {
+	case earlierReleasePower > 0 && o.IsProtocol5Due:
+		return "The chain has stopped for protocol 5, and some validators vote there with release 0.5.0. It resumes when a quorum runs this release."
 	case earlierReleasePower > 0:
 		return "The chain has stopped for protocol 4, and some validators vote there with an earlier release. It resumes when they have installed " +
 			"this one. Release 0.4.0 must not have the stop's name in completed_upgrades."

@@ -132,7 +132,7 @@ func (n *node) getHealthState() health.State {
 		state.Obstacle = health.MissingSignerRecord
 	case !status.IsRecovered:
 		state.Obstacle = health.IncompleteFence
-	case view.IsProtocol4Due:
+	case view.IsProtocol4Due || view.IsProtocol5Due:
 		state.CanVote, state.Obstacle = true, health.NoObstacleAtStop
 	default:
 		state.CanVote = true
@@ -213,7 +213,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 			observation.RefusingPower += validator.Power
 		}
 	}
-	observation.HasUnmarkedLock, observation.IsProtocol4Due = status.HasUnmarkedLock, view.IsProtocol4Due
+	observation.HasUnmarkedLock, observation.IsProtocol4Due, observation.IsProtocol5Due = status.HasUnmarkedLock, view.IsProtocol4Due, view.IsProtocol5Due
 	observation.RunsProtocol4 = view.Protocol == types.Protocol4 && !n.isCatchingUp()
 	observation.HasOverdueBundle = n.checkBundles() != nil
 	observation.IsIndexClosed = n.index.GetFailure() != nil

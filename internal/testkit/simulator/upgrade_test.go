@@ -88,10 +88,7 @@ func TestRandomFaultsAcrossTheUpgradeToProtocol5(t *testing.T) {
 		if result := c.runSteps(seed, (*cluster).runRandomFaults); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		} else if view := c.commits.views[stopHeight+1]; !c.canFork() && view.Protocol != types.Protocol5 {
-			const firstUnmarkedRound = 8 // From it on, a faulty proposer can pass the stop in protocol 4.
-			if round := c.commits.proofs[stopHeight].Commit.Round; round < firstUnmarkedRound {
-				t.Errorf("seed %d: the stop at %d was passed in round %d and protocol %d, expected protocol 5", seed, stopHeight, round, view.Protocol)
-			}
+			t.Errorf("seed %d: the height after the stop at %d has protocol %d, expected 5", seed, stopHeight, view.Protocol)
 		}
 	}
 }
