@@ -18,6 +18,7 @@ clean_up() {
   "$new" devnet down --dir "$devnet" >/dev/null 2>&1 || true
   wait
   cd /
+  [[ -z ${mounted_directory:-} ]] || umount --lazy "$mounted_directory"
   if ((exit_status == 0)); then rm -rf "$work"; else echo "FAILED; the files are in $work" >&2; fi
 }
 trap clean_up EXIT

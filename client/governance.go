@@ -41,6 +41,9 @@ func (c *Client) ExecuteActions(ctx context.Context, firm string, requests []Act
 		if grant, isGrant := request.Action.(*action.GrantMandate); err == nil && isGrant {
 			err = c.checkGrant(ctx, firm, request.Reference, grant)
 		}
+		if change, isChange := request.Action.(*action.SetKeys); err == nil && isChange {
+			err = c.checkKeyGrants(ctx, firm, request.Reference, change)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("action with reference %.80q: %w", request.Reference, err)
 		}

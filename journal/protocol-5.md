@@ -51,13 +51,15 @@ Release 0.5.0 advises an entry in `completed_upgrades` at the stop, with which i
 | Never vote for one, as at the stop for protocol 4 | Between a third and two thirds on 0.5.0 stall the chain, and a validator that has locked one signs nothing |
 | Always vote for one | One late or faulty proposer cancels the upgrade |
 | The upgrade stays due at every later height | No second vote, but each marked proposal loses its round while a third runs 0.5.0, and a stop that was passed long ago would start the protocol unasked |
-| **Vote for one with a polka, or from round 8 on** | Chosen. With an upgraded quorum, eight proposers in a row must fail first. Without one, the chain continues in protocol 4, and the firms vote again |
+| Vote for one with a polka, or from round 8 on | Built first. In 2 of 333 simulated seeds, faults ended eight rounds, and a faulty proposer then cancelled the upgrade |
+| The same, once firms with a third of the power have proposed one | It needs a turn of nearly each such firm, so the stall could last minutes |
+| **Vote for one with a polka, or while a third of the power says that it votes with 0.5.0** | Chosen. No marked block can commit then, so the chain continues in protocol 4, and the firms vote again |
 
 A name that starts with `protocol-5` is refused only in protocol 5. Release 0.5.0 accepts that proposal, so a refusal in protocol 4 would not replay.
 
-The first test of the switch in the simulator expected protocol 5 after every stop. With 333 seeds, two failed: their faults ended eight rounds at the stop, and a faulty proposer then passed it unmarked.
-That is the price of the choice, so the test now requires protocol 5 below round 8. A fallback only after firms with a third of the power have proposed unmarked blocks would close that gap. It was
-not built: it needs a turn of nearly each such firm, so the stall that it ends could last minutes, whereas a cancelled upgrade costs one vote.
+The poll needs no new message: it is the question of the restart fence with a fixed nonce, which 0.5.0 answers and this release ignores. So no delay or loss makes an upgraded validator count.
+A node of 0.5.0 that waits at the stop answers too, so only the signers of that height's certificates are asked, and a new link clears both facts. The price is one case that round 8 used to end:
+validators on 0.5.0 below a third, with others down that make up the third. Nothing tells that from a faulty minority and a slow network, so the chain waits, and `zuvaro status` names both groups.
 
 ## Measurements
 
@@ -83,6 +85,5 @@ The slices cost 2 to 4% more at most. The finish varied more between runs than b
 
 - Not measured: the upgrade with 200 validators, and a replay of blocks that are full of evidence, which now verifies it.
 - Not tested with real processes: a power loss at the stop. `TestChainMovesToProtocol5AcrossAPowerCutAtAnyTime` and the simulator's random faults cover it, and the check kills the quorum right after the stop.
-- On a chain that started before protocol 4, in a block of that protocol without batches, a peer can still [list an expired post as an expired group](bugs/regrouped-results-hide-feed-entries.md): `peer-mislabels-expired-post`.
-- Before the stop, nothing keeps a restored key from reviving its approvals: `key-restored-before-upgrade-revives-approvals`. Both have a test that is expected to fail.
+- A key that is restored before the stop through release 0.5.0 [revives its approvals](bugs/restored-key-revives-approvals.md), and the state does not show it.
 - The rules in the second table that say "Yes". Rules may be added to protocol 5 until it is released; each needs its branch in the ledger model.

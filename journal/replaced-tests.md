@@ -67,7 +67,7 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | `TestCertifiedBlockWithAnInvalidEntryIsSyncedAndReplayedWithAnAlarm` | It required the false conviction | It requires none |
 | `TestFailedSyncFailsTheSubmissionAndItsRepeatIsDurable` | For a fork it expects the evidence instead of an error | Equal |
 | `TestOnlyOverAThirdOfThePowerOverrulesTheClock` | Its check that a poll needs a third moved to another test | It now covers only the minute after a poll that confirmed the clock |
-| `TestRandomFaultsAcrossTheUpgradeToProtocol5` | After two seeds failed, it accepts protocol 4 if the stop's block committed in round 8 or later | Weaker: a faulty proposer can then cancel the upgrade |
+| `TestRandomFaultsAcrossTheUpgradeToProtocol5` | After two seeds failed, it accepted protocol 4 from round 8 on. [The rule has changed](protocol-5.md#the-switch), and it requires protocol 5 again | Restored |
 | `TestFailedListingIsRetriedAndDoesNotStopArchiving` | `Verify` must fail without a listing | Stricter |
 | `TestLargeSetIsAskedInSmallTiers` | Now `TestLargeSetIsAskedInSmallWaves` | Equal |
 | `TestDailyThresholdBoundsTheSumOfAnOffsetSet`, `TestRandomInstructionsKeepTheInvariants` | In protocol 5 a row waits for a second key instead of ending | At first weaker, which hid [a bug](bugs/unapproved-row-blocks-offsetting.md); now equal |

@@ -9,7 +9,7 @@
 **Fix.** From protocol 5 on, a mandate records the next instruction's sequence number whenever it becomes valid, and covers no older cycle. A renewal before the expiry keeps the number.
 The directory counts the changes that let a key approve, and each such key has its count. An instruction records the count at its last approval, which also removes the void ones,
 so one number serves all of its approvals. Groups from before protocol 4 follow the same rule.
-Until a chain has upgraded, the SDK refuses a grant that would revive an open cycle. The API lists no approvals, so a restored key has no such guard.
+Until a chain has upgraded, the SDK refuses a grant that would revive an open cycle. A restored key has [a guard of its own](restored-key-revives-approvals.md).
 
 **Other attempts and limits.** Ending the cycles inside the revocation can exceed the 4,096 effects of an action. A mark on the revoked mandate is lost when a later grant deletes that record.
 Removing a restored key's approvals at once would let one small action rewrite 131,072 instructions. The stopped cycle stays listed until it is funded, cancelled or expired.

@@ -82,15 +82,42 @@ func TestRestoredKeyRevivesNoApproval(t *testing.T) {
 	})
 }
 
-func TestKeyThatIsRestoredBeforeTheUpgradeRevivesNoApproval(t *testing.T) {
-	c, signer := newChainOfProtocol(t, types.Protocol4), chaintest.Signer{KeyNumber: 100}
-	setRoles := func(roles types.Roles) {
-		c.commit(c.signAction(getSigner(0), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, roles)}}))
-	}
-	setRoles(types.RoleSubmit)
+// newChainWithRevokedKey returns a chain on which a key has queued a row, and was then revoked. restore gives the key its role again.
+func newChainWithRevokedKey(t *testing.T, protocol types.ProtocolVersion) (c *settlementChain, restore *action.SetKeys) {
+	c, signer := newChainOfProtocol(t, protocol), chaintest.Signer{KeyNumber: 100}
+	restore = &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, types.RoleSubmit)}}
+	c.commit(c.signAction(getSigner(0), restore))
 	c.expectOutcomes("row:waiting", c.SignBody(c.newBody(types.TransferBatch, []types.Transfer{newWaitingRow(0, 1, 150, "row")}), signer))
-	setRoles(0)
-	setRoles(types.RoleSubmit)
+	c.commit(c.signAction(getSigner(0), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, 0)}}))
+	return c, restore
+}
+
+func TestPreviewNamesTheInstructionThatARestoredKeyWouldRevive(t *testing.T) {
+	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
+		c, restore := newChainWithRevokedKey(t, protocol)
+		isRevived := func(change *action.SetKeys) bool {
+			batch := c.signAction(getSigner(0), change)
+			preview, _ := c.state.PreviewAction(batch.Signers[0], "", batch.Action)
+			return preview.Revived != nil && preview.Revived.Reference == "row"
+		}
+		requireEqual(t, "revived by the restored key", isRevived(restore), protocol == types.Protocol4)
+		requireEqual(t, "revived by a new key", isRevived(&action.SetKeys{Keys: []types.FirmKey{newFirmKey(101, types.RoleSubmit)}}), false)
+		c.commit(c.signAs(0, "cancel", &action.CancelInstruction{Reference: "row"}))
+		requireEqual(t, "revived after the cancellation", isRevived(restore), false)
+	})
+}
+
+func TestKeyThatIsRestoredBeforeTheUpgradeRevivesNoApproval(t *testing.T) {
+	c, restore := newChainWithRevokedKey(t, types.Protocol4)
+	revoked, _ := c.state.GetDirectory()
+	c.commit(c.signAction(getSigner(0), restore))
+	restored, _ := c.state.GetDirectory()
+	// No rule can tell this directory from one whose key was never revoked.
+	untouched := newChainOfProtocol(t, types.Protocol4)
+	untouched.commit(untouched.signAction(getSigner(0), restore))
+	expected, _ := untouched.state.GetDirectory()
+	requireEqual(t, "equal directories", slices.Equal(restored.AppendTo(nil), expected.AppendTo(nil)) &&
+		!slices.Equal(revoked.AppendTo(nil), expected.AppendTo(nil)), true)
 	c.UpgradeToProtocol5(c.state)
 	var violation error
 	if outcomes := describeOutcomes(c.commit(c.signFunding(0))); outcomes != "funds:settled | row:revoked" {

@@ -129,7 +129,15 @@ func (s *State) PreviewAction(signer types.Signer, reference string, payload []b
 	defer s.mutex.RUnlock()
 	current := s.head.Load()
 	execution := s.ledger.Begin(current.view, current.registry, s.scheme)
-	return execution.PreviewAction(signer, reference, payload), current.view
+	preview := execution.PreviewAction(signer, reference, payload)
+	preview.Revived = s.ledger.FindRevivedInstruction(preview.Directory, signer.Firm, current.view.Context.ParentTime)
+	return preview, current.view
+}
+
+// DecodePeerResults is ledger.DecodePeerResults with the current directory.
+func (s *State) DecodePeerResults(block *types.Block, data []byte) (*ledger.Results, error) {
+	directory, view := s.GetDirectory()
+	return ledger.DecodePeerResults(directory, view.GetHeight(), block, data)
 }
 
 // GetView returns the view of the next height to decide.

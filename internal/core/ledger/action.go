@@ -59,6 +59,8 @@ type Preview struct {
 	Tally *Tally
 	// Directory is the directory after the action. For a proposal it assumes a quorum.
 	Directory *Directory
+	// Revived is an open instruction with a revoked key's approval that the action would make valid again, or nil.
+	Revived *Instruction
 }
 
 // PreviewAction runs payload as an action of signer, and ends the execution. It does not check reference.

@@ -65,6 +65,25 @@ func (d *Directory) addApproval(list approvalList, signer types.Signer, isApprov
 	return updated
 }
 
+// FindRevivedInstruction returns an open instruction with an approval by firm that is void now and valid under next, or nil.
+// From types.Protocol5 on there is none.
+func (l *Ledger) FindRevivedInstruction(next *Directory, firm types.FirmID, parentTime types.Time) *Instruction {
+	isGranted := func(key types.FirmKey) bool {
+		return key.Roles&approvingRoles != 0 && l.directory.GetKeyRoles(firm, key.PublicKey)&approvingRoles == 0
+	}
+	if next.Protocol >= types.Protocol5 || int(firm) >= len(next.Firms) || !slices.ContainsFunc(next.Firms[firm].Keys, isGranted) {
+		return nil
+	}
+	for instruction := range l.getInstructionsFrom(&firm, 0, parentTime) {
+		if list := instruction.approvalList; instruction.IsOpen() && slices.ContainsFunc(list.Approvals, func(signer types.Signer) bool {
+			return signer.Firm == firm && !l.directory.isApprovalValid(list, signer) && next.isApprovalValid(list, signer)
+		}) {
+			return instruction
+		}
+	}
+	return nil
+}
+
 // appendKeyGeneration appends nothing for 0. The caller encodes hasKeyGeneration as a flag.
 func (l approvalList) appendKeyGeneration(buffer []byte) []byte {
 	if !l.hasKeyGeneration() {

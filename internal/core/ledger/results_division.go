@@ -24,14 +24,27 @@ func (r *Results) getSaltDomain(batchIndex, index int) uint64 {
 
 func (r *Results) hasEffects() bool { return len(r.effects)+len(r.closing) > 0 }
 
-// DecodePeerResults is DecodeResults for data from a peer of the chain with genesis, which can decide more of the division: a chain
-// that has started in types.Protocol4 has no PendingGroup. The caller checks the root, and stores the result of Encode.
-func DecodePeerResults(genesis *types.Genesis, block *types.Block, data []byte) (*Results, error) {
+// DecodePeerResults is DecodeResults for data that a peer may have supplied, which can list an expired post as an expired PendingGroup
+// or the reverse. directory, which is that before nextHeight, decides this: from types.Protocol4 on, it keeps each PendingGroup with
+// its end for good. The caller checks the root, and stores the result of Encode.
+func DecodePeerResults(directory *Directory, nextHeight types.Height, block *types.Block, data []byte) (*Results, error) {
 	results, err := DecodeResults(block, data)
-	if err == nil && genesis.Version >= uint8(types.Protocol4) && len(results.batches) == 0 {
-		results.setClosingIndex(0)
+	if err != nil || !results.isOfProtocol4 || len(results.batches) > 0 || !results.hasEffects() || directory.Protocol < types.Protocol4 {
+		return results, err
 	}
-	return results, err
+	expiredRowCount := 0
+	for index := range directory.Firms {
+		for _, group := range directory.Firms[index].Groups {
+			if group.state == GroupPending && nextHeight <= block.GetHeight() {
+				return results, nil // It may expire in block.
+			}
+			if group.state == GroupExpired && group.End.Height == block.GetHeight() {
+				expiredRowCount += len(group.Rows)
+			}
+		}
+	}
+	results.setClosingIndex(min(expiredRowCount, len(results.statuses)))
+	return results, nil
 }
 
 // deriveDivision corrects the start of the closing step. The rows and actions of the block fix every other boundary.

@@ -10,7 +10,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -63,7 +62,7 @@ func TestNoOtherDivisionOfResultsHasTheCertifiedRoot(t *testing.T) {
 			}
 			for index := len(result.Results.GetBatches()); index <= result.Results.GetOutcomeCount(); index++ {
 				served := chaintest.Must(ledger.DecodeResults(result.Block, honest)).EncodeWithClosingIndex(index)
-				decoded := chaintest.Must(ledger.DecodePeerResults(fixture.Genesis, result.Block, served))
+				decoded := chaintest.Must(fixture.NewState().DecodePeerResults(result.Block, served))
 				isAccepted := decoded.GetRoot() == result.Results.GetRoot()
 				mustBeAccepted := protocol == types.Protocol4 || len(result.Block.Slices) == 0 || bytes.Equal(served, honest)
 				if isAccepted != mustBeAccepted || (isAccepted && !bytes.Equal(decoded.Encode(), honest)) {
@@ -95,24 +94,37 @@ func TestReplayCorrectsAnExpiredPostThatIsListedAsALegacyGroup(t *testing.T) {
 
 func TestPeerCannotListAnExpiredPostAsALegacyGroupOnAnUpgradedChain(t *testing.T) {
 	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3})
-	state := fixture.NewState()
+	state, deadline := fixture.NewState(), fixture.Genesis.Time+20_000
+	postGroup := func(amount types.Amount, deadline types.Time) {
+		post := &action.PostGroup{Deadline: deadline, Rows: []action.GroupRow{
+			{Debit: 0, Credit: 1, Amount: amount, Asset: chaintest.USD}, {Debit: 1, Credit: 0, Amount: 2, Asset: chaintest.USD},
+		}}
+		chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], state.GetView().GetHeight()-1, fmt.Sprint("post-", amount), post))
+	}
+	// A legacy group expires one block after its deadline, so the blocks end a post, both kinds, and a legacy group.
+	postGroup(1, deadline)
+	postGroup(2, deadline+1000)
 	fixture.UpgradeToProtocol4(state)
-	post := &action.PostGroup{Deadline: state.GetView().Context.ParentTime + 5000, Rows: []action.GroupRow{
-		{Debit: 0, Credit: 1, Amount: 1, Asset: chaintest.USD}, {Debit: 1, Credit: 0, Amount: 2, Asset: chaintest.USD},
-	}}
-	result := chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], state.GetView().GetHeight()-1, "post", post))
-	for range 4 {
-		result = chaintest.CommitBatches(state)
+	postGroup(3, deadline)
+	postGroup(4, deadline+1000)
+	var results []*chain.Result
+	var divisions []string
+	for state.GetView().Context.ParentTime < deadline+5000 {
+		if result := chaintest.CommitBatches(state); result.Results.GetOutcomeCount() > 0 {
+			first, count := result.Results.GetClosingRange()
+			results, divisions = append(results, result), append(divisions, fmt.Sprint(first, "+", count))
+		}
 	}
-	if _, count := result.Results.GetClosingRange(); count != len(post.Rows) {
-		t.Fatalf("the closing step has %d outcomes, expected the %d rows of the expired post", count, len(post.Rows))
+	if actual := fmt.Sprint(divisions); actual != "[0+2 2+2 2+0]" {
+		t.Fatalf("the blocks have %s rows of legacy groups and of posts, expected [0+2 2+2 2+0]", actual)
 	}
-	honest := result.Results.Encode()
-	served := chaintest.Must(ledger.DecodeResults(result.Block, honest)).EncodeWithClosingIndex(len(post.Rows))
-	var violation error
-	if decoded, err := ledger.DecodePeerResults(fixture.Genesis, result.Block, served); err == nil &&
-		decoded.GetRoot() == result.Results.GetRoot() && !bytes.Equal(decoded.Encode(), honest) {
-		violation = errors.New("results with another division have the certified root, and would be stored")
+	for _, result := range results {
+		honest := result.Results.Encode()
+		for index := range result.Results.GetOutcomeCount() + 1 {
+			served := chaintest.Must(ledger.DecodeResults(result.Block, honest)).EncodeWithClosingIndex(index)
+			if decoded := chaintest.Must(state.DecodePeerResults(result.Block, served)); !bytes.Equal(decoded.Encode(), honest) {
+				t.Errorf("height %d: results with the closing step at %d would be stored with another division", result.Block.GetHeight(), index)
+			}
+		}
 	}
-	knownissue.ExpectFailure(t, "peer-mislabels-expired-post", violation)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -27,7 +26,7 @@ func (c *localChain) verifyOldBlock(chunks [][]byte, height types.Height) (*stor
 
 // verifyResults checks the root of the results of committed, and replaces them with their canonical encoding.
 func (b *backfill) verifyResults(committed *store.Committed) error {
-	results, err := ledger.DecodePeerResults(b.config.Genesis, committed.Block, committed.Results)
+	results, err := b.config.DecodeResults(committed.Block, committed.Results)
 	if err != nil {
 		return err
 	}

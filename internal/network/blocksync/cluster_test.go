@@ -110,7 +110,7 @@ func (c *testCluster) startNode(index int, configure func(*Config)) *testNode {
 	config := Config{
 		Loop: node.process.NewLoop(), Network: endpoint, Store: node.store, Genesis: c.chain.Genesis, Scheme: modelscheme.Scheme{},
 		LightClient: modelchain.Must(verify.NewLightClient(c.chain.Genesis, modelscheme.Scheme{})),
-		Self:        endpoint.ID, Seed: c.Random.Uint64(), GetView: node.state.GetView, OnConfirm: node.acceptConfirm,
+		Self:        endpoint.ID, Seed: c.Random.Uint64(), GetView: node.state.GetView, DecodeResults: node.state.DecodePeerResults, OnConfirm: node.acceptConfirm,
 		IsRecovered: func() bool { return node.isRecovered },
 		ApplyBlock: func(block *types.Block, certificate types.Certificate, done func(error)) {
 			done(node.applyBlock(block, certificate))

@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -52,6 +53,8 @@ type Config struct {
 
 	// GetView returns the view of the next height to decide. It is thread-safe.
 	GetView func() *schedule.View
+	// DecodeResults is chain.State.DecodePeerResults.
+	DecodeResults func(block *types.Block, data []byte) (*ledger.Results, error)
 	// ApplyBlock validates, executes and stores the block after the tip. The certificate is verified
 	// under the set of the node's own context, which the block's header may not name. If the height is committed already, the result is ignored.
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))

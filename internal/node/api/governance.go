@@ -70,6 +70,9 @@ func (s *governanceService) PreviewAction(ctx context.Context, request *connect.
 	if refusal := preview.Refusal; refusal != nil {
 		response.Reason = refusal.Reason
 	}
+	if revived := preview.Revived; revived != nil {
+		response.RevivedReference, response.RevivedFirm = revived.Reference, preview.Directory.Firms[revived.Firm].Name
+	}
 	if tally := preview.Tally; tally != nil {
 		response.Tally = &zuvarov1.Tally{Voters: tally.Voters, VotedPower: uint64(tally.VotedPower), EligiblePower: uint64(tally.EligiblePower)}
 		hideSupplies(response.Consortium)

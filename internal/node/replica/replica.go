@@ -198,6 +198,7 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 	config.Loop, config.Network, config.Logger = r.config.NewLoop(), r.config.Network, r.config.Logger
 	config.Store, config.Genesis, config.Scheme, config.LightClient = r.Store, r.config.Genesis, r.config.Scheme, r.LightClient
 	config.Self, config.Seed = r.config.NodeKey.GetPublicKey(), binary.BigEndian.Uint64(seed[:])
+	config.DecodeResults = r.State.DecodePeerResults
 	config.GetView, config.IsRecovered = r.State.GetView, func() bool { return r.GetStatus().IsRecovered }
 	config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
 		r.postStep(func() { r.applyBlock(block, certificate, done) })

@@ -116,7 +116,8 @@ func (t *Tables) addStoredHeight(ctx context.Context, logs []*firmLog, read func
 	committed, err := read(height)
 	var results *ledger.Results
 	if err == nil {
-		results, err = ledger.DecodeResults(committed.Block, committed.Results)
+		// Release 0.5.0 stored backfilled results as their peer had divided them.
+		results, err = t.config.State.DecodePeerResults(committed.Block, committed.Results)
 	}
 	if err == nil {
 		return t.addResults(ctx, logs, &committed.Header, results, buffers)

@@ -3,6 +3,7 @@ package simulator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -90,5 +91,41 @@ func TestRandomFaultsAcrossTheUpgradeToProtocol5(t *testing.T) {
 		} else if view := c.commits.views[stopHeight+1]; !c.canFork() && view.Protocol != types.Protocol5 {
 			t.Errorf("seed %d: the height after the stop at %d has protocol %d, expected 5", seed, stopHeight, view.Protocol)
 		}
+	}
+}
+
+// The ledger model checks every outcome and balance on both sides of the stop.
+func TestOpenInstructionsCrossTheUpgradeToProtocol5UnderRandomFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runCount, loadedCount := *seedCount/10, uint64(0)
+	for seed := range runCount {
+		scheduler := simnet.NewScheduler(seed)
+		config, stopHeight := drawConfig(scheduler), types.Height(7+seed%4)
+		config.protocol, config.parameters.ReferenceWindow = types.Protocol4, settlementReferenceWindow
+		c := newCluster(scheduler, config, getScriptTrace())
+		c.storeVotedChain(&action.ScheduleStop{Height: stopHeight, Upgrade: types.Protocol5Upgrade}, 3)
+		isLoaded := false
+		var watchStop func()
+		watchStop = func() {
+			for _, watched := range c.getHonestNodes() {
+				if watched.replica != nil {
+					instructions, height := watched.replica.State.GetInstructions()
+					isLoaded = isLoaded || (height == stopHeight && instructions.HasOpenInstructions())
+				}
+			}
+			c.Schedule(50*time.Millisecond, watchStop)
+		}
+		watchStop()
+		if result := c.runSteps(seed, (*cluster).runSettlement); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		} else if view := c.commits.views[stopHeight+1]; view != nil && !c.canFork() && view.Protocol != types.Protocol5 {
+			t.Errorf("seed %d: the height after the stop at %d has protocol %d, expected 5", seed, stopHeight, view.Protocol)
+		}
+		if isLoaded {
+			loadedCount++
+		}
+	}
+	if t.Logf("%d of %d runs passed the stop with open instructions", loadedCount, runCount); 4*loadedCount < runCount {
+		t.Error("expected at least a quarter of the runs to do so")
 	}
 }

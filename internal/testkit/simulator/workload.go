@@ -126,6 +126,9 @@ func (w *workload) checkLedger(holder *node) {
 			c.fail("%v", err)
 			return
 		}
+		if committed.Block.Report.IsUpgradeMarker() && c.commits.views[height].IsProtocol5Due {
+			model.StartProtocol5()
+		}
 		if slices.ContainsFunc(block.Outcomes, func(outcome types.Outcome) bool { return outcome.Transfer.Reference == forgedReference }) {
 			c.fail("height %d has a forged row", height)
 		}

@@ -193,7 +193,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 		return newUsageError(fmt.Errorf("nothing was submitted: %w", err))
 	}
 	if !isDecided {
-		if result, err = r.client.ExecuteAction(r.command.Context(), r.key.Firm, r.reference, value); errors.Is(err, client.ErrRevivesCycle) {
+		if result, err = r.client.ExecuteAction(r.command.Context(), r.key.Firm, r.reference, value); errors.Is(err, client.ErrRevivesCycle) || errors.Is(err, client.ErrRevivesApproval) {
 			return newNotSubmittedError(err)
 		} else if err != nil {
 			return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)

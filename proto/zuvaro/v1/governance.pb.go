@@ -641,9 +641,13 @@ type PreviewActionResponse struct {
 	// For a proposal whose changes are valid: the count of its votes.
 	Tally *Tally `protobuf:"bytes,4,opt,name=tally,proto3" json:"tally,omitempty"`
 	// The state after the action. For a proposal it assumes a quorum.
-	Consortium    *Consortium `protobuf:"bytes,5,opt,name=consortium,proto3" json:"consortium,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Consortium *Consortium `protobuf:"bytes,5,opt,name=consortium,proto3" json:"consortium,omitempty"`
+	// Before protocol 5, a restored key's earlier approvals count again. This is the reference of an open instruction
+	// that the action would revive in that way, and revived_firm the firm that submitted it.
+	RevivedReference string `protobuf:"bytes,6,opt,name=revived_reference,json=revivedReference,proto3" json:"revived_reference,omitempty"`
+	RevivedFirm      string `protobuf:"bytes,7,opt,name=revived_firm,json=revivedFirm,proto3" json:"revived_firm,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PreviewActionResponse) Reset() {
@@ -709,6 +713,20 @@ func (x *PreviewActionResponse) GetConsortium() *Consortium {
 		return x.Consortium
 	}
 	return nil
+}
+
+func (x *PreviewActionResponse) GetRevivedReference() string {
+	if x != nil {
+		return x.RevivedReference
+	}
+	return ""
+}
+
+func (x *PreviewActionResponse) GetRevivedFirm() string {
+	if x != nil {
+		return x.RevivedFirm
+	}
+	return ""
 }
 
 type Tally struct {
@@ -1166,7 +1184,7 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1c\n" +
-	"\treference\x18\x04 \x01(\tR\treference\"\xbe\x01\n" +
+	"\treference\x18\x04 \x01(\tR\treference\"\x8e\x02\n" +
 	"\x15PreviewActionResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
@@ -1174,7 +1192,9 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x05tally\x18\x04 \x01(\v2\x10.zuvaro.v1.TallyR\x05tally\x125\n" +
 	"\n" +
 	"consortium\x18\x05 \x01(\v2\x15.zuvaro.v1.ConsortiumR\n" +
-	"consortium\"g\n" +
+	"consortium\x12+\n" +
+	"\x11revived_reference\x18\x06 \x01(\tR\x10revivedReference\x12!\n" +
+	"\frevived_firm\x18\a \x01(\tR\vrevivedFirm\"g\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vvoted_power\x18\x02 \x01(\x04R\n" +
