@@ -72,7 +72,15 @@ validators on 0.5.0 below a third, with others down that make up the third. Noth
 | Two more are replaced | 457, 669, 594 |
 | The stop, with 87% upgraded | 525, 554, 602 |
 
-The first run later hung in `trade affirm`, which was not fixed yet. `BenchmarkQueues` ran alternately on 0.5.0 and on protocol 5, while other tests used the same cores. Medians for a block of 15,000 rows, in ms:
+With the poll, one run of each form of the check, on two cores:
+
+| Form | The stop with 43% upgraded | The stop for protocol 5 |
+|---|---|---|
+| Plain | 406 | 594 |
+| `crash`: a third is late, and all nodes are killed at the stop | 390 | 3,222 |
+| `power-loss`: the same, with a shutdown of their ext4 without a flush | 402 | 3,063 |
+
+The first run of the first table later hung in `trade affirm`, which was not fixed yet. `BenchmarkQueues` ran alternately on 0.5.0 and on protocol 5, while other tests used the same cores. Medians for a block of 15,000 rows, in ms:
 
 | Rows | Slices, 0.5.0 | Slices, protocol 5 | Finish, 0.5.0 | Finish, protocol 5 |
 |---|---|---|---|---|
@@ -84,6 +92,6 @@ The slices cost 2 to 4% more at most. The finish varied more between runs than b
 ## What remains
 
 - Not measured: the upgrade with 200 validators, and a replay of blocks that are full of evidence, which now verifies it.
-- Not tested with real processes: a power loss at the stop. `TestChainMovesToProtocol5AcrossAPowerCutAtAnyTime` and the simulator's random faults cover it, and the check kills the quorum right after the stop.
+- CI has no real power loss, because that form of the check needs root. `TestOpenInstructionsCrossTheUpgradeToProtocol5UnderRandomFaults` simulates them, without 0.5.0 or an archive.
 - A key that is restored before the stop through release 0.5.0 [revives its approvals](bugs/restored-key-revives-approvals.md), and the state does not show it.
 - The rules in the second table that say "Yes". Rules may be added to protocol 5 until it is released; each needs its branch in the ledger model.
