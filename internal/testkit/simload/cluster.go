@@ -55,6 +55,8 @@ type Node struct {
 
 	// TakesNoLoad keeps Run from submitting batches to the node.
 	TakesNoLoad bool
+	// SkipsAdmission is Options.SkipsAdmission for this node.
+	SkipsAdmission bool
 	// pending holds the batches that were submitted here and have no confirm certificate here yet.
 	pending []*submission
 	// rowCount counts the rows that were submitted here.
@@ -78,13 +80,14 @@ type Cluster struct {
 	Filter func(*simnet.Message) bool
 
 	// blockHashes holds the first commit of each height from 1.
-	blockHashes    []types.Hash
-	submissions    map[types.Hash]*submission
-	referenceCount uint64
-	skipsAdmission bool
-	keepsBacklog   bool
-	processors     map[int]*simnet.Processor
-	outage         outage
+	blockHashes     []types.Hash
+	submissions     map[types.Hash]*submission
+	referenceCount  uint64
+	lookupCount     uint64
+	keepsBacklog    bool
+	failoverTimeout time.Duration
+	processors      map[int]*simnet.Processor
+	outage          outage
 	// report is nil outside the measured time of Run.
 	report *Report
 	err    error
@@ -117,8 +120,7 @@ func NewCluster(options Options) (*Cluster, error) {
 	}
 	c := &Cluster{
 		Scheduler: simnet.NewScheduler(options.Seed), submissions: map[types.Hash]*submission{}, processors: map[int]*simnet.Processor{},
-		skipsAdmission: options.SkipsAdmission,
-		Chain:          modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
+		Chain: modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
 	}
 	c.Network = c.NewNetworkOn(options.Topology)
 	c.Network.Intercept = c.interceptMessage
@@ -126,6 +128,7 @@ func NewCluster(options Options) (*Cluster, error) {
 		if c.startNode(index, firms[index], fault, options.getLocation(index)); options.CoresPerMachine > 0 {
 			c.attachProcessor(c.Nodes[index], &options)
 		}
+		c.Nodes[index].SkipsAdmission = options.SkipsAdmission
 	}
 	for _, observer := range c.Nodes {
 		for _, peer := range c.Nodes {
@@ -152,7 +155,7 @@ func (o *Options) getLocation(index int) simnet.Location {
 
 func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location simnet.Location) {
 	nodeKey, disk, storeOptions := modelchain.GetNodeKey(index), crashfs.New(), store.Options{LogID: 1}
-	started := &Node{Process: c.NewProcess(), Firm: firm, Fault: fault}
+	started := &Node{Process: c.NewProcess(), Firm: firm, Fault: fault, entryState: entryState{lookups: map[uint64]*lookup{}}}
 	started.gate = admission.NewGate(c.GetTime(), nodeKey.GetPublicKey(), &c.Chain.Genesis.Parameters)
 	started.Endpoint = c.Network.Attach(started.Process, nodeKey.GetPublicKey())
 	started.Endpoint.Label, started.Endpoint.Location = index, location
@@ -175,6 +178,7 @@ func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location 
 	for channel := range transport.ChannelCount {
 		started.Endpoint.Handlers[channel] = func(peer transport.PeerID, payload []byte) { started.HandleMessage(peer, channel, payload) }
 	}
+	started.Endpoint.Handlers[transport.References] = func(peer transport.PeerID, payload []byte) { c.handleLookupMessage(started, peer, payload) }
 	c.Nodes = append(c.Nodes, started)
 }
 

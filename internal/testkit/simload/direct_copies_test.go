@@ -55,7 +55,7 @@ func (c *Cluster) sendToProposerSiteOnly(sender *Node, period time.Duration) {
 			debit, credit = credit, debit
 		}
 		const messageVersion = 3
-		bundle := c.signBundle(sender, c.Chain.SignTransfers(view.GetHeight()-1, transfers...)).Bytes
+		bundle := c.Chain.SignBundle(sender.Endpoint.Label, []*types.Batch{c.Chain.SignTransfers(view.GetHeight()-1, transfers...)}).Bytes
 		site, tree := c.Nodes[view.GetProposer(sender.GetStatus().Position.Round)].Endpoint.Location.Site, broadcast.NewBundle(bundle).Key.GetTree()
 		for _, node := range c.Nodes {
 			if node.Endpoint.Location.Site == site && node.Overlay.GetTopology().RootTrees.Contains(tree) {

@@ -14,6 +14,9 @@ const (
 	maxBundleWork  types.Work = 1024
 )
 
+// overdueBlockCount is the value of package client.
+const overdueBlockCount = 3
+
 // entryState stands in for a node's API: the production gate admits batches, and the node attests them in bundles.
 type entryState struct {
 	gate                *admission.Gate
@@ -23,6 +26,8 @@ type entryState struct {
 	refusedBatches []*types.Batch
 	// backlog holds the batches that wait at the node's clients.
 	backlog []*submission
+	// lookups holds the open attestation requests by id.
+	lookups map[uint64]*lookup
 }
 
 // sendSubmission returns false if entry has refused the batch of sent, and the client gives it up.
@@ -55,32 +60,43 @@ func (c *Cluster) resendBacklog(entry *Node) {
 }
 
 func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {
-	if c.skipsAdmission {
-		return entry.Mempool.SubmitBundle(c.signBundle(entry, batch)) == nil
+	isAdmitted := true
+	switch {
+	case !entry.SkipsAdmission:
+		c.scheduleBundling(entry)
+		isAdmitted = entry.gate.EnqueueBatch(c.GetTime(), batch, "")
+	case batch.GetRowFirm(0) == entry.Firm:
+		isAdmitted = entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.Endpoint.Label, []*types.Batch{batch})) == nil
+	default:
+		c.fetchAttestations(entry, []*types.Batch{batch})
 	}
-	c.scheduleBundling(entry)
-	return entry.gate.EnqueueBatch(c.GetTime(), batch, "")
+	if isAdmitted && c.failoverTimeout > 0 {
+		c.scheduleFailover(batch.ID, len(c.blockHashes)+overdueBlockCount)
+	}
+	return isAdmitted
 }
 
-// signBundle adds the attestations of firms with over a third of the power if the batches are another firm's.
-func (c *Cluster) signBundle(entry *Node, batches ...*types.Batch) *types.Bundle {
-	var attesters []int
-	if firm := batches[0].GetRowFirm(0); firm != entry.Firm {
-		validators, power := c.Chain.Genesis.Validators, types.Power(0)
-		for index, node := range c.Nodes {
-			if node.Firm == firm {
-				continue
-			}
-			if index == 0 || node.Firm != c.Nodes[index-1].Firm {
-				if 3*power > validators.GetTotalPower() {
-					break
-				}
-				attesters = append(attesters, index)
-			}
-			power += validators.GetValidator(index).Power
+// scheduleFailover sends the batch with id to one further node, if it is uncommitted after the timeout and at overdueHeight.
+func (c *Cluster) scheduleFailover(id types.Hash, overdueHeight int) {
+	c.Schedule(c.failoverTimeout, func() {
+		switch late := c.submissions[id]; {
+		case late == nil || late.overdueHeight > overdueHeight:
+		case len(c.blockHashes) < overdueHeight:
+			c.scheduleFailover(id, overdueHeight)
+		default:
+			late.overdueHeight = overdueHeight + 1
+			c.resubmitBatch(c.drawEntryNode(), late)
 		}
+	})
+}
+
+// bundleBatches needs attestations if batches are another firm's.
+func (c *Cluster) bundleBatches(entry *Node, batches []*types.Batch) {
+	if batches[0].GetRowFirm(0) == entry.Firm {
+		c.submitBundle(entry, c.Chain.SignBundle(entry.Endpoint.Label, batches))
+	} else {
+		c.fetchAttestations(entry, batches)
 	}
-	return c.Chain.SignBundle(entry.Endpoint.Label, batches, attesters...)
 }
 
 func (c *Cluster) scheduleBundling(entry *Node) {
@@ -96,17 +112,16 @@ func (c *Cluster) scheduleBundling(entry *Node) {
 				work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
 				work += batches[batchCount].GetWork()
 			}
-			c.submitBundle(entry, batches[:batchCount])
+			c.bundleBatches(entry, batches[:batchCount])
 			batches = batches[batchCount:]
 		}
 	})
 }
 
-func (c *Cluster) submitBundle(entry *Node, batches []*types.Batch) {
-	bundle := c.signBundle(entry, batches...)
+func (c *Cluster) submitBundle(entry *Node, bundle *types.Bundle) {
 	entry.Process.NewLoop().RunInBackground(func() { entry.Signatures.VerifyBundles([]*types.Bundle{bundle}) }, func() {
 		if entry.Mempool.SubmitBundle(bundle) != nil {
-			for _, batch := range batches {
+			for _, batch := range bundle.Batches {
 				entry.gate.ReleaseBatch(c.GetTime(), batch.ID)
 			}
 		}

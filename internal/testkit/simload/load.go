@@ -26,6 +26,8 @@ type Load struct {
 	TransfersPerSecond, TransfersPerBatch int
 	// KeepsBacklog makes the clients send a refused batch again after each commit. Otherwise it stays unconfirmed.
 	KeepsBacklog bool
+	// FailoverTimeout, unless it is 0, makes the clients send an accepted batch to a further node after each such time without its commit.
+	FailoverTimeout time.Duration
 	// QuietTransfersPerSecond, unless it is 0, is the rate of the smallest firm. The others share TransfersPerSecond.
 	QuietTransfersPerSecond int
 	// The load runs for WarmUp before the Duration that is measured.
@@ -35,10 +37,12 @@ type Load struct {
 type submission struct {
 	batch      *types.Batch
 	submitTime time.Duration
-	// height is 0 until a block includes the batch. report is nil for a batch of the warm-up.
+	// height is 0 until a block includes the batch. report is nil for a batch of the warm-up, and after the confirmation.
 	height  types.Height
 	report  *Report
 	isQuiet bool
+	// A failover that was due below overdueHeight has been replaced by a later one.
+	overdueHeight int
 }
 
 // Run applies load and waits for its batches. It fails if validators disagree, one halts, or the chain does not start.
@@ -67,7 +71,7 @@ func (c *Cluster) Run(load Load) (*Report, error) {
 
 // submitBatches runs for duration, with exponential gaps between the batches.
 func (c *Cluster) submitBatches(load Load, duration time.Duration) {
-	c.keepsBacklog = load.KeepsBacklog
+	c.keepsBacklog, c.failoverTimeout = load.KeepsBacklog, load.FailoverTimeout
 	totalRate := load.TransfersPerSecond + load.QuietTransfersPerSecond
 	meanGap := float64(time.Second) * float64(load.TransfersPerBatch) / float64(totalRate)
 	for endTime := c.GetTime() + duration; c.GetTime() < endTime && c.err == nil; {
@@ -168,6 +172,7 @@ func (c *Cluster) handleConfirm(entry *Node, height types.Height) {
 	entry.pending = slices.DeleteFunc(entry.pending, func(waiting *submission) bool {
 		if waiting.height == height && waiting.report != nil {
 			waiting.report.addLatency(c.GetTime()-waiting.submitTime, waiting.isQuiet)
+			waiting.report = nil // Another entry node may confirm it too.
 		}
 		return waiting.height == height
 	})

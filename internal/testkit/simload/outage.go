@@ -1,6 +1,7 @@
 package simload
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
@@ -92,6 +93,9 @@ func (c *Cluster) crossesCut(message *simnet.Message) bool {
 
 // resubmitBatch acts as the API does: it admits the batch, or answers for the block that already has it.
 func (c *Cluster) resubmitBatch(entry *Node, orphan *submission) {
+	if slices.Contains(entry.pending, orphan) {
+		return
+	}
 	entry.pending = append(entry.pending, orphan)
 	if orphan.height == 0 || orphan.height >= entry.State.GetView().GetHeight() {
 		c.sendSubmission(entry, orphan)
