@@ -28,13 +28,52 @@ func newStalledGate() *testGate {
 func TestStalledChainAdmitsOnlyWhatCommitsHaveEarned(t *testing.T) {
 	gate := newStalledGate()
 	// Each firm has three heights of its own work, and the mean of 5,500.
-	for firm, expectedCount := range []int{36, 9, 6} {
+	for firm, expectedCount := range []int{36, 9} {
 		if count := len(gate.fillFirmQueue(types.FirmID(firm), "")); count != expectedCount {
 			t.Errorf("firm %d has %d admitted batches, expected %d", firm, count, expectedCount)
 		}
 	}
 	if gate.EnqueueBatch(gate.now, gate.newAdminAction(1), ""); len(gate.TakeAdmittedBatches()) != 1 {
 		t.Error("an admin action waits for the credit of the transfers")
+	}
+}
+
+func TestQuietFirmKeepsTheColdWindowThroughStalls(t *testing.T) {
+	gate := newStalledGate()
+	for range 3 {
+		if limit := gate.GetUsage(2).LimitWork; limit < coldStartWorkRate {
+			t.Fatalf("the window of an idle firm is %d, expected at least %d", limit, coldStartWorkRate)
+		}
+		gate.commitBatches(4*time.Second, gate.fillFirmQueue(0, ""))
+	}
+}
+
+// The chain commits 20 batches in each height, on time, and the firm always has more.
+func TestHeadroomStaysAwayWhileABacklogLasts(t *testing.T) {
+	gate := newStalledGate()
+	gate.commitBatches(15*time.Second, gate.fillFirmQueue(0, ""))
+	for range 3 * peakBlockCount {
+		gate.now += time.Second - time.Millisecond
+		admitted := gate.fillFirmQueue(0, "")
+		gate.commitBatches(time.Millisecond, admitted[:20])
+		for _, batch := range admitted {
+			gate.ReleaseBatch(gate.now, batch.ID)
+		}
+	}
+	if limit := gate.GetUsage(0).LimitWork; limit > 61_000 {
+		t.Errorf("the window is %d, expected the credit of three heights of 20,000", limit)
+	}
+}
+
+func TestSlowLinksLowerTheCreditOnlyBesideLateCommits(t *testing.T) {
+	for delay, expectedLimit := range map[time.Duration]types.Work{0: 174_000 + 30_000, 2 * time.Second: 19_000} {
+		slow := window{interval: time.Second, headroomFraction: 1, areLinksSlow: true}
+		for range rateBlockCount {
+			slow.addBlock(blockSample{duration: time.Second, work: 10_000, workByRoute: map[route]types.Work{{firm: 0}: 10_000}}, delay, true)
+		}
+		if limit := slow.getFirmSize(0, 0); limit != expectedLimit {
+			t.Errorf("the window is %d after delays of %v, expected %d", limit, delay, expectedLimit)
+		}
 	}
 }
 

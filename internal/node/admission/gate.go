@@ -35,6 +35,8 @@ type Gate struct {
 	heldWork, maxHeldWork types.Work
 	admitted              map[types.Hash]admittedBatch
 	newlyAdmitted         []*types.Batch
+	// hasBacklog says that a batch has waited for its window since the last commit.
+	hasBacklog bool
 }
 
 type reservationKey struct {
@@ -64,7 +66,7 @@ func (g *Gate) setParameters(parameters *types.Parameters) {
 
 func (g *Gate) getLimit(key shareKey) types.Work {
 	if key.isAdmin {
-		return max(g.window.getSize()/adminDivisor, minHeadroom)
+		return max(g.window.getFirmSize(key.firm, 0)/adminDivisor, minWindow)
 	}
 	return g.window.getLocalSize(key.firm, g.getFirmSize(key.firm))
 }
@@ -131,6 +133,7 @@ func (g *Gate) fillWindow(now time.Duration, own *share) {
 		own.admittedWork += batch.GetWork()
 		g.admitted[batch.ID], g.newlyAdmitted = admittedBatch{own, batch.GetWork(), now}, append(g.newlyAdmitted, batch)
 	}
+	g.hasBacklog = g.hasBacklog || own.queuedWork > 0
 }
 
 // TakeAdmittedBatches returns the batches that were admitted since its last call. The caller sends them to the network.
@@ -166,6 +169,8 @@ type Commit struct {
 	Parameters *types.Parameters
 	// QuorumDelay is the result of transport.GetQuorumDelay.
 	QuorumDelay time.Duration
+	// AreLinksSlow is the result of broadcast.Service.AreLinksSlow.
+	AreLinksSlow bool
 }
 
 // HandleCommit releases the admitted batches of a block, adapts the windows and refills them. It returns the released
@@ -182,9 +187,9 @@ func (g *Gate) HandleCommit(now time.Duration, commit Commit) (committed, refuse
 		remainingAge.addBatch(now, remaining)
 	}
 	g.setParameters(commit.Parameters)
-	g.window.quorumDelay = commit.QuorumDelay
-	g.window.addBlock(newBlockSample(&commit, now-g.commitTime), max(committedAge.getMean(), remainingAge.getMean()))
-	g.commitTime, g.latestTime = now, now
+	g.window.quorumDelay, g.window.areLinksSlow = commit.QuorumDelay, commit.AreLinksSlow
+	g.window.addBlock(newBlockSample(&commit, now-g.commitTime), max(committedAge.getMean(), remainingAge.getMean()), g.hasBacklog)
+	g.commitTime, g.latestTime, g.hasBacklog = now, now, false
 	for _, own := range g.shares {
 		own.previousSourceCount = len(own.sources)
 		g.fillWindow(now, own)
@@ -231,7 +236,7 @@ func (m *meanAge) addBatch(now time.Duration, batch admittedBatch) {
 }
 
 func (m *meanAge) getMean() time.Duration {
-	if m.work < minHeadroom {
+	if m.work < minWindow {
 		return 0
 	}
 	return time.Duration(m.workMilliseconds/int64(m.work)) * time.Millisecond
@@ -253,9 +258,9 @@ func (g *Gate) GetUsage(firm types.FirmID) Usage {
 	return usage
 }
 
-// GetTotalUsage returns the size of one firm's window, and the work that this gate holds for all firms.
+// GetTotalUsage returns the size of the busiest firm's window, and the work that this gate holds for all firms.
 func (g *Gate) GetTotalUsage() Usage {
-	usage := Usage{LimitWork: g.window.getSize()}
+	usage := Usage{LimitWork: g.window.getBusiestSize()}
 	for _, own := range g.shares {
 		usage.AdmittedWork, usage.QueuedWork = usage.AdmittedWork+own.admittedWork, usage.QueuedWork+own.queuedWork
 	}

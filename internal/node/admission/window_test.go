@@ -148,15 +148,25 @@ func TestFailedMachinesDoNotThrottleALoadBelowCapacity(t *testing.T) {
 	}
 }
 
-func TestWindowGrowsWithTheSpareCapacityOfTheChain(t *testing.T) {
-	for _, test := range []struct{ peakWork, expectedSize types.Work }{{12_000, 6000}, {25_000, 15_000}, {100_000, 18_000}} {
-		late := window{interval: time.Second, headroomFraction: 1}
-		late.addBlock(blockSample{duration: time.Second, work: test.peakWork}, 0)
-		for range 12 {
-			late.addBlock(blockSample{duration: time.Second, work: 10_000, workByRoute: map[route]types.Work{{firm: 0}: 5000, {firm: 1}: 5000}}, 2*time.Second)
+// Slow relays and proposers delay all work by more than a height, whatever the load. One height in eight also loses a round.
+func TestDelayThatLoadDoesNotCauseHoldsNoFirmBelowTheCapacity(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const rowCapacity = 200_000
+	for _, firmCount := range []int{1, 10} {
+		network := &modelNetwork{rowCapacity: rowCapacity, hopTime: 1200 * time.Millisecond, decisionTime: 200 * time.Millisecond, cutDelays: map[int]time.Duration{}}
+		for height := 3; height < 30; height += 8 {
+			network.cutDelays[height] = time.Second
 		}
-		if size := late.getSize(); size < test.expectedSize || size > test.expectedSize+2*minHeadroom {
-			t.Errorf("the size is %d after a peak of %d, expected about %d", size, test.peakWork, test.expectedSize)
+		for index := range firmCount {
+			network.clients = append(network.clients, newSteadyClient(types.FirmID(index), index, 1.5*rowCapacity/float64(firmCount)))
+		}
+		network.runFor(30 * time.Second)
+		var goodput float64
+		for _, client := range network.clients {
+			goodput += client.getGoodput(10*time.Second, 30*time.Second)
+		}
+		if t.Logf("%d firms: goodput %.0f", firmCount, goodput); goodput < 0.9*rowCapacity {
+			t.Errorf("%d firms commit %.0f rows a second, expected 90%% of %d", firmCount, goodput, rowCapacity)
 		}
 	}
 }

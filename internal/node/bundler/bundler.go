@@ -29,6 +29,8 @@ type Config struct {
 	SubmitBundle func(*types.Bundle) error
 	// GetQuorumDelay returns the time within which a quorum answers this node.
 	GetQuorumDelay func() time.Duration
+	// AreLinksSlow, if set, is broadcast.Service.AreLinksSlow.
+	AreLinksSlow func() bool
 	// GetElapsedTime returns the time since its argument. It defaults to time.Since.
 	GetElapsedTime func(time.Time) time.Duration
 }
@@ -115,6 +117,7 @@ func (b *Bundler) followCommits(height types.Height) {
 func (b *Bundler) handleCommit(block *history.Block) {
 	commit := admission.Commit{
 		Block: block.Block, Executed: block.Results.GetBatches(), Parameters: &b.config.State.GetView().Parameters, QuorumDelay: b.config.GetQuorumDelay(),
+		AreLinksSlow: b.config.AreLinksSlow != nil && b.config.AreLinksSlow(),
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -23,6 +23,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		State: n.replica.State, History: n.history, NodeKey: n.home.NodeKey, GetQuorumDelay: n.prober.GetQuorumDelay,
 		FetchAttestations: n.referenceService.FetchAttestations,
 		SubmitBundle:      n.replica.Mempool.SubmitBundle,
+		AreLinksSlow:      n.replica.Broadcast.AreLinksSlow,
 	})
 	defer batchBundler.Close()
 	n.handover.bundler.Store(batchBundler)

@@ -138,7 +138,9 @@ func (c *Cluster) handleCommit(observer *Node, result *chain.Result, certificate
 	} else if c.blockHashes[height-1] != hash {
 		c.err = fmt.Errorf("validator %d committed another block at height %d", observer.Endpoint.Label, height)
 	}
-	_, observer.refusedBatches = observer.gate.HandleCommit(c.GetTime(), admission.Commit{Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters})
+	_, observer.refusedBatches = observer.gate.HandleCommit(c.GetTime(), admission.Commit{
+		Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters, AreLinksSlow: observer.Broadcast.AreLinksSlow(),
+	})
 	c.scheduleBundling(observer)
 	if c.keepsBacklog {
 		c.resendBacklog(observer)
