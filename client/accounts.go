@@ -113,17 +113,37 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 	requestedIDs := convertAccountIDs(ids)
 	// The genesis accounts are leaves in order of id, so sorted ids need the fewest range proofs.
 	chunks := slices.Collect(slices.Chunk(slices.Compact(slices.Sorted(slices.Values(requestedIDs))), zuvarov1.MaxAccounts))
+	var provingNodes []*node
 	if len(chunks) > 1 {
 		measureRoundTrips(ctx, c.getReadNodes(ownFirm))
+		var err error
+		if provingNodes, err = c.selectProvingNodes(ctx, ownFirm); err != nil {
+			return nil, err
+		}
+		minHeight = c.chain.getHeight()
 	}
 	lists := make([][]Account, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxAccountRequests)
 	for chunkIndex, chunk := range chunks {
 		group.Go(func() error {
-			list, err := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
+			read := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
 				return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunk, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
-			}).fetchAnswer(ctx, c)
+			})
+			if len(provingNodes) > 0 {
+				first := chunkIndex % min(len(provingNodes), maxAccountRequests)
+				single := request[*accountList]{
+					getCandidates: func() []*node { return slices.Concat(provingNodes[first:], provingNodes[:first]) },
+					workTime:      read.workTime, isCostly: true, send: read.send,
+				}
+				callContext, cancel := c.newCallContext(ctx)
+				defer cancel()
+				if list, err := single.runPass(callContext, c.pool); err == nil && list.isComplete {
+					lists[chunkIndex] = list.accounts
+					return nil
+				}
+			}
+			list, err := read.fetchAnswer(ctx, c)
 			if err == nil {
 				lists[chunkIndex] = list.accounts
 			}
@@ -134,6 +154,18 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 		return nil, err
 	}
 	return selectAccounts(slices.Concat(lists...), requestedIDs), nil
+}
+
+// selectProvingNodes returns the other firms' nodes, or none if an own node can answer. It first has a quorum raise the verified height
+// to a current one, so that one complete proof from that height on needs no further copies.
+func (c *Client) selectProvingNodes(ctx context.Context, ownFirm string) ([]*node, error) {
+	quorum := c.getQuorum(ownFirm)
+	nodes := slices.DeleteFunc(c.getReadNodes(ownFirm), func(n *node) bool { return !n.mayBeHealthy() })
+	if slices.ContainsFunc(nodes, quorum.isOwnNode) || !quorum.isReachableBy(ctx, nodes) {
+		return nil, nil
+	}
+	err := c.verifyCurrentCommit(ctx, ownFirm)
+	return moveToFront(nodes, func(n *node) bool { return n.hasAnsweredSurvey.Load() }), err
 }
 
 // readAccounts asks n, and verifies the proof if message asks for one.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/apiproxy"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestManyReferencesNeedNoLookupEach(t *testing.T) {
@@ -26,31 +30,7 @@ func TestManyReferencesNeedNoLookupEach(t *testing.T) {
 	c.requireSuccess(err)
 	expected = append(expected, opened)
 
-	config, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
-	c.requireSuccess(err)
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	proxies := apiproxy.NewGroup(transport)
-	defer proxies.Close()
-	for _, key := range config.Keys {
-		proxies.AddKey(key.PrivateKey)
-	}
-	var lookupCount atomic.Int64
-	for index := range config.Endpoints {
-		config.Endpoints[index].URL, err = proxies.StartProxy(config.Endpoints[index].URL, func(proxy *httputil.ReverseProxy) http.Handler {
-			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if strings.HasSuffix(request.URL.Path, "/GetTransfer") {
-					lookupCount.Add(1)
-				}
-				proxy.ServeHTTP(writer, request)
-			})
-		})
-		c.requireSuccess(err)
-	}
-	reader, err := client.New(config, client.Options{})
-	c.requireSuccess(err)
-	defer reader.Close()
-
+	reader, lookupCount := c.newCountingClient("/GetTransfer", func(*client.Config) {})
 	references := make([]string, len(expected)+1)
 	for index := range references {
 		references[index] = fmt.Sprint("row-", index)
@@ -63,5 +43,60 @@ func TestManyReferencesNeedNoLookupEach(t *testing.T) {
 	}
 	if unused := results[len(expected)]; !errors.Is(unused.Err, client.ErrNotFound) || lookupCount.Load() > rowCount/2 {
 		t.Errorf("the unused reference has the error %v after %d single lookups, expected ErrNotFound and only those for the action", unused.Err, lookupCount.Load())
+	}
+}
+
+// newCountingClient returns a client, and the number of its calls whose path ends with pathSuffix.
+func (c *cluster) newCountingClient(pathSuffix string, changeConfig func(*client.Config)) (*client.Client, *atomic.Int64) {
+	config, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
+	c.requireSuccess(err)
+	changeConfig(&config)
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	proxies := apiproxy.NewGroup(transport)
+	c.t.Cleanup(func() { _ = proxies.Close() })
+	for _, key := range config.Keys {
+		proxies.AddKey(key.PrivateKey)
+	}
+	callCount := new(atomic.Int64)
+	for index := range config.Endpoints {
+		config.Endpoints[index].URL, err = proxies.StartProxy(config.Endpoints[index].URL, func(proxy *httputil.ReverseProxy) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.HasSuffix(request.URL.Path, pathSuffix) {
+					callCount.Add(1)
+				}
+				proxy.ServeHTTP(writer, request)
+			})
+		})
+		c.requireSuccess(err)
+	}
+	reader, err := client.New(config, client.Options{})
+	c.requireSuccess(err)
+	c.t.Cleanup(func() { _ = reader.Close() })
+	return reader, callCount
+}
+
+func TestManyAccountsNeedOneCurrentCopyWithoutAnOwnNode(t *testing.T) {
+	const chunkCount = 4
+	ids := []types.AccountID{0}
+	c := startConfiguredCluster(t, func(options *devnet.InitOptions) {
+		for id := types.AccountID(firmCount); len(ids) < chunkCount*zuvarov1.MaxAccounts; id++ {
+			ids, options.Accounts = append(ids, id), append(options.Accounts, tablefile.Account{ID: id, Firm: getFirmName(0), Asset: usd})
+		}
+	})
+	reader, readCount := c.newCountingClient("/GetAccounts", func(config *client.Config) {
+		config.Keys = config.Keys[:1]
+		config.Endpoints = slices.DeleteFunc(config.Endpoints, func(endpoint client.Endpoint) bool { return endpoint.Firm == getFirmName(0) })
+	})
+	_, err := c.newClient(0).Settle(t.Context(), newRow(0, "row"))
+	c.requireSuccess(err)
+	accounts, err := reader.GetAccounts(t.Context(), ids)
+	c.requireSuccess(err)
+	if len(accounts) != len(ids) || accounts[0].Balance != openingBalance-1 || readCount.Load() >= 2*chunkCount {
+		t.Errorf("%d calls gave %d of %d accounts and the balance %d, expected under %d calls and the balance %d",
+			readCount.Load(), len(accounts), len(ids), accounts[0].Balance, 2*chunkCount, openingBalance-1)
+	}
+	if accounts, err = reader.GetAccounts(t.Context(), append(ids, 1)); err != nil || len(accounts) != len(ids) {
+		t.Errorf("with another firm's account, the read gave %d accounts and the error %v, expected %d", len(accounts), err, len(ids))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"unique"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -165,4 +167,23 @@ func TestCPUTimeAddsUpAcrossARestart(t *testing.T) {
 func FuzzReadResults(f *testing.F) {
 	f.Add([]byte(runFiles[ResultsFileName]))
 	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = readResults(bytes.NewReader(text), tablefile.Options{}) })
+}
+
+func TestWorkloadReadInPartsEqualsOneReadAsAWhole(t *testing.T) {
+	directory, _ := generateWorkload(t, func(options *GenerateOptions) { options.Rate, options.GroupShare = 6000, 0.9 })
+	path, reader := filepath.Join(directory, TransfersFileName), transferReader{referencePrefix: "p"}
+	file := chaintest.Must(os.Open(path))
+	defer file.Close()
+	size := chaintest.Must(file.Stat()).Size()
+	joined := chaintest.Must(reader.readInParts(file, size, 4))
+	whole, _, err := reader.readRows(file, size)
+	if err != nil || size < 4*minPartBytes || !reflect.DeepEqual(joined, whole) {
+		t.Fatalf("the parts of %d bytes differ from the whole, or the error is %v", size, err)
+	}
+	if err := os.WriteFile(path, append(chaintest.Must(os.ReadFile(path)), "1,2,x,USD,r,,0\n"...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := reader.readFile(path, 4); err == nil || !strings.Contains(err.Error(), "line 60002:") {
+		t.Errorf("the error is %v, expected one in line 60002", err)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -106,7 +107,7 @@ func Generate(outputDirectory string, options GenerateOptions) (rowCount int, er
 	population := newPopulation(validators, options)
 	generator := &rowGenerator{options: options, population: population, random: rand.New(rand.NewPCG(options.Seed, 2))}
 	generator.referenceSource = rand.NewChaCha8(sha256.Sum256([]byte(formatUint(options.Seed))))
-	columns := []string{"debit_account", "credit_account", "amount", "asset", "reference", "group", "offset_ms"}
+	columns := slices.Clone(transferColumns)
 	if options.WaitShare > 0 {
 		columns = append(columns, "wait")
 	}

@@ -36,6 +36,7 @@ type replay struct {
 
 func newReplay(w *workload) *replay {
 	r := &replay{workload: w, starts: w.listGroupStarts(), signers: make([]types.FirmID, len(w.rows)), results: make([]result, len(w.rows))}
+	clear(r.results) // The first write to each page would otherwise delay a receipt.
 	if w.waitCount > 0 {
 		r.ends = make([]result, len(w.rows))
 	}
