@@ -12,9 +12,9 @@ func (s *Syncer) SetArchiveReportHandler(handleReport func(sender transport.Peer
 func (s *Syncer) SendArchiveReport(recipient transport.PeerID, encodedObject uint64) {
 	s.config.Loop.TryPost(func() {
 		if target := s.peers.getPeer(recipient); target != nil {
-			s.downloads.lastID++ // No download has this id, so an answer is ignored.
+			// No download has this id, so an answer is ignored.
 			s.peers.sendMessage(target, &chunkRequest{
-				downloadID: s.downloads.lastID | backgroundIDBit, key: objectKey{kind: archiveReportObject, index: encodedObject},
+				downloadID: s.downloads.reserveID() | backgroundIDBit, key: objectKey{kind: archiveReportObject, index: encodedObject},
 			})
 		}
 	})

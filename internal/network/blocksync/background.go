@@ -13,7 +13,7 @@ import (
 // slots, queues and penalties, so that it never delays catch-up.
 const (
 	// minBackgroundBytesPerSecond applies without spare capacity, so that a recovery always ends.
-	minBackgroundBytesPerSecond = 8 << 20
+	minBackgroundBytesPerSecond = 1 << 20
 	maxPeerBackgroundDownloads  = 4
 	// backgroundTimeoutDoublings lengthens the deadlines, because that many downloads share the rate of their source.
 	backgroundTimeoutDoublings = 2

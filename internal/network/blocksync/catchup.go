@@ -40,7 +40,6 @@ type catchUp struct {
 	clearedHeight    types.Height
 	recentBlockBytes int64
 	isApplying       bool
-	pauseEndTime     time.Duration
 	// failureCount counts the failed downloads of the block after the current tip.
 	failureCount int
 	// hasRefusedBlock says that a certified block did not follow this node's chain. That rules out state
@@ -213,17 +212,12 @@ func (c *catchUp) discardSlot(height types.Height) {
 }
 
 func (c *catchUp) applyNextBlock(ownContext *types.Context) {
-	slot, now := c.slots[ownContext.Height], c.config.Loop.GetMonotonicTime()
-	if slot == nil || slot.proven == nil || c.isApplying || now < c.pauseEndTime {
+	slot := c.slots[ownContext.Height]
+	if slot == nil || slot.proven == nil || c.isApplying {
 		return
 	}
 	c.isApplying = true
-	finish := func(err error) {
-		c.config.Loop.Post(func() {
-			c.pauseExecution(c.config.Loop.GetMonotonicTime() - now)
-			c.finishBlock(slot, err)
-		})
-	}
+	finish := func(err error) { c.config.Loop.Post(func() { c.finishBlock(slot, err) }) }
 	if err := slot.proven.checkValidatorSet(ownContext); err != nil {
 		finish(err)
 		return

@@ -15,9 +15,6 @@ const (
 	maxRelayWait = 4 * time.Second
 	// A downloaded block is served as it arrived until the tip is relayedHeightCount above it, because the store encodes it differently.
 	relayedHeightCount = 2
-	// A node without spare capacity pauses for maxPauseFactor times the execution of each block, but applies minBlocksPerInterval.
-	maxPauseFactor       = 3
-	minBlocksPerInterval = 2
 )
 
 // isRelaying reports whether the missing blocks are many and large enough to load their sources.
@@ -79,18 +76,6 @@ func (c *catchUp) forgetRelayedBlocks(tip types.Height) {
 	maps.DeleteFunc(c.relayed, func(height types.Height, _ *download) bool { return height+relayedHeightCount <= tip })
 	if tip >= c.local.getTarget() {
 		clear(c.relayWaits)
-	}
-}
-
-// pauseExecution leaves the processors that a block has just used for duration to the others on this machine.
-func (c *catchUp) pauseExecution(duration time.Duration) {
-	if c.config.GetSpareShare == nil || c.local.getTarget() <= c.local.getTip()+maxStreamedLag {
-		return
-	}
-	pause := time.Duration(float64(duration) * min(1/c.config.GetSpareShare()-1, maxPauseFactor))
-	if pause = min(pause, c.config.GetView().Parameters.GetBlockInterval()/minBlocksPerInterval-duration); pause > 0 {
-		c.pauseEndTime = c.config.Loop.GetMonotonicTime() + pause
-		c.config.Loop.PostAfter(pause, c.advanceSync)
 	}
 }
 

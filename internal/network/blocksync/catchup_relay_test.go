@@ -65,23 +65,3 @@ func TestParentThatNeverHasTheBlockDelaysCatchUpOnce(t *testing.T) {
 	})
 	cluster.waitUntil(maxRelayWait+3*time.Second, "the child has not caught up", returning[1].isAtTip)
 }
-
-func TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	const executionTime = 100 * time.Millisecond
-	var durations []time.Duration
-	for _, share := range []float64{1, 0} {
-		cluster, returning := startReturningNodes(t, 0, func(config *Config) {
-			applyBlock := config.ApplyBlock
-			config.GetSpareShare = func() float64 { return share }
-			config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
-				config.Loop.PostAfter(executionTime, func() { applyBlock(block, certificate, done) })
-			}
-		})
-		cluster.waitUntil(missedHeights*time.Second/minBlocksPerInterval, "the node has not caught up", returning[0].isAtTip)
-		durations = append(durations, cluster.GetTime())
-	}
-	if pause := durations[1] - durations[0]; pause < (missedHeights-1-maxStreamedLag)*maxPauseFactor*executionTime {
-		t.Errorf("catch-up took %v with spare capacity and %v without, expected a pause of %v after each early block", durations[0], durations[1], maxPauseFactor*executionTime)
-	}
-}

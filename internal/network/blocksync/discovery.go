@@ -28,6 +28,12 @@ type tipDiscovery struct {
 	nextWideProbeTime time.Duration
 }
 
+// isSilent reports whether a commit is overdue.
+func (d *tipDiscovery) isSilent() bool {
+	silence := d.config.Loop.GetMonotonicTime() - d.lastCommitTime
+	return d.lastCommitTime == 0 || silence > 2*d.config.GetView().Parameters.GetBlockInterval()+probeInterval
+}
+
 func (d *tipDiscovery) handleHint(source *peer, height types.Height) {
 	if height <= d.local.getTip() || source.isHintPending {
 		return

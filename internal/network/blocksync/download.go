@@ -82,9 +82,14 @@ func (d *downloader) startBackgroundDownload(source *peer, key objectKey, maxByt
 	})
 }
 
-func (d *downloader) requestFirstChunk(started *download) *download {
+// reserveID returns a download id without backgroundIDBit.
+func (d *downloader) reserveID() uint32 {
 	d.lastID++
-	started.id |= d.lastID &^ backgroundIDBit
+	return d.lastID &^ backgroundIDBit
+}
+
+func (d *downloader) requestFirstChunk(started *download) *download {
+	started.id |= d.reserveID()
 	started.startTime = d.config.Loop.GetMonotonicTime()
 	started.allowance.applyDecay(started.startTime)
 	roundTrip, _ := d.config.Network.GetRoundTrip(started.source.id)

@@ -71,6 +71,8 @@ const (
 	// archiveReportObject has no bytes. Its request names a damaged object of the firm's archive, which its index encodes. A node
 	// that does not know the kind answers that the object is unavailable.
 	archiveReportObject
+	// queueProbeObject has no bytes. Every node answers that it is unavailable, which measures a round trip.
+	queueProbeObject
 )
 
 type objectKey struct {

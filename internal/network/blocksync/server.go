@@ -20,8 +20,6 @@ const (
 	serveBurst = 100 * time.Millisecond
 	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
 	minRequestBytes = 64 << 10
-	// minCatchUpBytesPerSecond applies without spare capacity. It is above the rate at which a download times out.
-	minCatchUpBytesPerSecond = 2 * minBytesPerSecond
 	// The object cache holds encoded blocks between the requests for their chunks.
 	maxCachedObjects = 16
 	maxCachedBytes   = 32 << 20
@@ -34,15 +32,14 @@ type server struct {
 	history     *historySync
 	leases      snapshotLeases
 	subscribers subscriberList
+	uplink      uplinkBudget
 	// referenceLogs and onArchiveReport may be nil.
 	referenceLogs   ReferenceLogs
 	onArchiveReport func(sender transport.PeerID, encodedObject uint64)
 	totalBudget     ratelimit.Bucket
 	// backgroundBudget is also spent by other requests, so that background ones get only the remainder.
 	backgroundBudget ratelimit.Bucket
-	// catchUpBudget is spent by snapshots and by the blocks that are not among the latest.
-	catchUpBudget ratelimit.Bucket
-	cache         objectCache
+	cache            objectCache
 	// status is the response for the current tip.
 	status *statusResponse
 }
@@ -90,12 +87,20 @@ func (s *server) readCommitCertificate(height types.Height) *types.SignedStateme
 type requestQueue struct {
 	requests      []*chunkRequest
 	isBeingServed bool
+	// busyEndTime is a second after its last large chunk.
+	busyEndTime time.Duration
 }
 
 func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
 	if request.key.kind == archiveReportObject {
 		if s.onArchiveReport != nil && s.peers.admitMessage(client) {
 			s.onArchiveReport(client.id, request.key.index)
+		}
+		return
+	}
+	if request.key.kind == queueProbeObject {
+		if s.peers.admitMessage(client) {
+			s.peers.sendMessage(client, &chunkResponse{downloadID: request.downloadID})
 		}
 		return
 	}
@@ -126,6 +131,16 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 	}
 	request := queue.requests[0]
 	queue.requests = slices.Delete(queue.requests, 0, 1)
+	if s.config.IsOnMachine(client.id) {
+		s.serveRequest(client, queue, request, func(int) {})
+		return
+	}
+	isSparse := s.config.Loop.GetMonotonicTime() >= queue.busyEndTime
+	s.uplink.requestTurn(request.isBackground(), isSparse, func() { s.serveRequest(client, queue, request, s.uplink.finishTurn) })
+}
+
+// serveRequest answers request, passes the size of the answer to onSent, and continues with queue.
+func (s *server) serveRequest(client *peer, queue *requestQueue, request *chunkRequest, onSent func(byteCount int)) {
 	response := s.catchUp.answerFromDownloads(request)
 	var readBytes int64
 	var retained *vfs.Reader
@@ -138,7 +153,10 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 		}
 	}, func() {
 		s.peers.sendMessage(client, response)
-		if delay := s.spendBudgets(client, request, max(readBytes, int64(len(response.data)), minRequestBytes), response.objectBytes); delay > 0 {
+		if onSent(len(response.data)); len(response.data) >= minRequestBytes {
+			queue.busyEndTime = s.config.Loop.GetMonotonicTime() + time.Second
+		}
+		if delay := s.spendBudgets(client, request, max(readBytes, int64(len(response.data)), minRequestBytes)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })
 		} else {
 			s.serveNextRequest(client, queue)
@@ -147,7 +165,7 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 }
 
 // spendBudgets charges byteCount for request, and returns the delay of the next request in its queue.
-func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount, objectBytes int64) time.Duration {
+func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount int64) time.Duration {
 	now := s.config.Loop.GetMonotonicTime()
 	if request.isBackground() {
 		s.backgroundBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.getBackgroundRate(s.config.ServedBackgroundBytesPerSecond)))
@@ -156,29 +174,7 @@ func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount, ob
 	s.backgroundBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.ServedBackgroundBytesPerSecond))
 	client.byteBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.PeerBytesPerSecond))
 	s.totalBudget.Spend(now, ratelimit.GetCost(byteCount, s.config.TotalBytesPerSecond))
-	delay := max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst))
-	if rate := s.getCatchUpRate(request.key, objectBytes); rate > 0 {
-		s.catchUpBudget.Spend(now, ratelimit.GetCost(byteCount, rate))
-		delay = max(delay, s.catchUpBudget.GetDelay(now, serveBurst))
-	}
-	return delay
-}
-
-// getCatchUpRate returns the bytes a second that this node can spare for a large object of a node that is far behind, or 0 for any
-// other object. A node that is behind itself has no more urgent use for its links.
-func (s *server) getCatchUpRate(key objectKey, objectBytes int64) int64 {
-	tip := s.local.getTip()
-	if objectBytes <= chunkBytes || s.local.getTarget() > tip+maxStreamedLag {
-		return 0
-	}
-	rate := max(s.config.getBackgroundRate(s.config.TotalBytesPerSecond), minCatchUpBytesPerSecond)
-	switch {
-	case key.kind == snapshotObject:
-		return rate
-	case key.kind == blockObject && types.Height(key.index)+maxStreamedLag < tip:
-		return max(rate, int64(minBlocksPerInterval*float64(objectBytes)/s.config.GetView().Parameters.GetBlockInterval().Seconds()))
-	}
-	return 0
+	return max(client.byteBudget.GetDelay(now, serveBurst), s.totalBudget.GetDelay(now, serveBurst))
 }
 
 // readChunk returns the response to request, and the number of bytes to charge for it, which includes
@@ -255,7 +251,7 @@ func (s *server) encodeObject(key objectKey) []byte {
 		if s.referenceLogs != nil {
 			return encodeShard(s.referenceLogs, key)
 		}
-	case snapshotObject, archiveReportObject:
+	case snapshotObject, archiveReportObject, queueProbeObject:
 	}
 	return nil
 }

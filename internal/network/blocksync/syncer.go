@@ -83,6 +83,8 @@ type Config struct {
 	GetAvailableDiskBytes func() uint64
 	// GetSpareShare, if set, returns the part of the background rates, from 0 to 1, that the node can afford.
 	GetSpareShare func() float64
+	// IsOnMachine and IsAtSite, if set, report whether a peer is linked and that near. They are thread-safe.
+	IsOnMachine, IsAtSite func(transport.PeerID) bool
 	// GetParent, if set, returns this node's parent in the relay tree that carries the block of height, or the zero PeerID.
 	GetParent func(height types.Height) transport.PeerID
 	// GetPrunableHeight, if set, returns the height up to which the store will be pruned once the archive has been verified.
@@ -140,6 +142,12 @@ func New(config Config) *Syncer {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.IsOnMachine == nil {
+		config.IsOnMachine = func(transport.PeerID) bool { return false }
+	}
+	if config.IsAtSite == nil {
+		config.IsAtSite = config.IsOnMachine
+	}
 	random := rand.New(rand.NewPCG(config.Seed, 0)) //nolint:gosec // Nonces need uniqueness only: links are authenticated.
 	peers := &peerTable{config: &config, random: random, byID: map[transport.PeerID]*peer{}}
 	return newComponents(&services{
@@ -164,6 +172,9 @@ func newComponents(shared *services) *Syncer {
 	s.server = &server{
 		services: shared, catchUp: s.catchUp, history: s.history, subscribers: subscriberList{config: s.config},
 		leases: snapshotLeases{config: s.config, byClient: map[transport.PeerID]*snapshotLease{}},
+		uplink: uplinkBudget{services: shared, probe: queueProbe{services: shared}, isUrgent: func() bool {
+			return s.discovery.isSilent() || s.GetTarget() > s.local.getTip()+maxStreamedLag
+		}},
 	}
 	s.catchUp.isSuspended, s.downloads.onTimeout = s.stateSync.isCatchUpSuspended, s.catchUp.handleTimeout
 	s.downloads.onInvalidCertificate = func(source *peer) { s.forks.suspectFork(source, source.claimedTip) }
@@ -218,7 +229,11 @@ func (s *Syncer) dispatchMessage(sender *peer, decoded message) {
 	case *chunkRequest:
 		s.server.handleChunkRequest(sender, typed)
 	case *chunkResponse:
-		s.downloads.handleChunk(sender, typed)
+		if probe := &s.server.uplink.probe; typed.downloadID == probe.id {
+			probe.handleAnswer(sender)
+		} else {
+			s.downloads.handleChunk(sender, typed)
+		}
 	case *barrierRequest:
 		s.barrier.handleBarrierRequest(sender, typed)
 	case *barrierResponse:
@@ -255,9 +270,7 @@ func (s *Syncer) LacksHistoryProof() bool { return s.stateSync.lacksHistoryProof
 // at the normal pace sends nothing.
 func (s *Syncer) runProbeTimer() {
 	s.config.Loop.PostAfter(probeInterval, s.runProbeTimer)
-	view := s.config.GetView()
-	silence := s.config.Loop.GetMonotonicTime() - s.discovery.lastCommitTime
-	isSilent := s.discovery.lastCommitTime == 0 || silence > 2*view.Parameters.GetBlockInterval()+probeInterval
+	view, isSilent := s.config.GetView(), s.discovery.isSilent()
 	if isSilent || s.GetTarget() > s.local.getTip() || s.local.lacksOwnEpochProofs() {
 		s.discovery.probePeers(probeFanout)
 	}

@@ -215,6 +215,7 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 		return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)
 	}
 	config.StageSnapshot, config.InstallSnapshot = r.stageSnapshot, r.installSnapshot
+	config.IsOnMachine, config.IsAtSite = r.Overlay.IsOnMachine, r.Overlay.IsAtSite
 	config.GetParent = func(height types.Height) transport.PeerID {
 		return r.Overlay.GetTopology().Parents[height%overlay.TreeCount]
 	}

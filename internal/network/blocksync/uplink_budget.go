@@ -1,0 +1,160 @@
+package blocksync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+)
+
+// Channels have priorities within a link, but the links of a node, and of the other nodes on its machine, share one uplink whose
+// rate nobody knows. So all chunks for other machines share one rate, which follows a queueProbe. See journal/recovery-traffic.md.
+const (
+	// minUplinkBytesPerSecond applies whatever the probes and the commits.
+	minUplinkBytesPerSecond     = 64 << 10
+	initialUplinkBytesPerSecond = 2 << 20
+	// After uplinkIdleTimeout without a chunk, the rate starts again from the initial one.
+	uplinkIdleTimeout = 10 * time.Second
+	// uplinkBurst makes up for the precision of timers.
+	uplinkBurst = 2 * time.Millisecond
+	// Background requests get one turn in backgroundTurnPeriod while others wait.
+	backgroundTurnPeriod = 16
+	// slowStartFactor replaces the increase until a probe is late.
+	slowStartFactor = 2
+)
+
+// rateControl holds the parameters of the rate for one class of requests.
+type rateControl struct {
+	maxQueueDelay, probeInterval   time.Duration
+	increaseFactor, decreaseFactor float64
+}
+
+// The classes, by descending priority. Urgent is catch-up while this node commits no live blocks itself: the quorum may need the client.
+var (
+	urgentControl     = rateControl{maxQueueDelay: 75 * time.Millisecond, probeInterval: 50 * time.Millisecond, increaseFactor: 1.25, decreaseFactor: 0.8}
+	catchUpControl    = rateControl{maxQueueDelay: 25 * time.Millisecond, probeInterval: 50 * time.Millisecond, increaseFactor: 1.2, decreaseFactor: 0.75}
+	backgroundControl = rateControl{maxQueueDelay: 10 * time.Millisecond, probeInterval: 200 * time.Millisecond, increaseFactor: 1.1, decreaseFactor: 0.5}
+)
+
+// uplinkBudget gives turns to the request queues of clients. A turn sends one chunk, and a queue waits for one turn at a time.
+type uplinkBudget struct {
+	*services
+	probe queueProbe
+	// isUrgent reports whether this node is behind, or the chain has stalled.
+	isUrgent func() bool
+
+	catchUpTurns, backgroundTurns []func()
+	turnCount                     int
+	bytesPerSecond                float64
+	// debtBytes were not yet paid at debtTime.
+	debtBytes float64
+	debtTime  time.Duration
+	// idleTime is uplinkIdleTimeout after the last turn, and catchUpEndTime a second after the last one of catchUpTurns.
+	idleTime, catchUpEndTime time.Duration
+	// isLimited says that a turn has waited for the rate since the last probe began, and isPaused that this probe is overdue.
+	isSlowStart, isLimited, isPaused, isProbing bool
+	cancelTimer                                 func()
+}
+
+// requestTurn calls serve, possibly at once, which must be followed by finishTurn. A client that isSparse has had no large chunk
+// lately, and goes first, so that the small objects which precede a download are prompt.
+func (b *uplinkBudget) requestTurn(isBackground, isSparse bool, serve func()) {
+	if now := b.config.Loop.GetMonotonicTime(); now >= b.idleTime {
+		b.bytesPerSecond, b.isSlowStart, b.idleTime = initialUplinkBytesPerSecond, true, now+uplinkIdleTimeout
+	}
+	switch {
+	case isBackground:
+		b.backgroundTurns = append(b.backgroundTurns, serve)
+	case isSparse:
+		b.catchUpTurns = slices.Insert(b.catchUpTurns, 0, serve)
+	default:
+		b.catchUpTurns = append(b.catchUpTurns, serve)
+	}
+	b.grantTurns()
+}
+
+// finishTurn refunds what a turn that has sent byteCount did not use.
+func (b *uplinkBudget) finishTurn(byteCount int) {
+	b.payDebt()
+	b.debtBytes = max(b.debtBytes-float64(chunkBytes-byteCount), 0)
+	if b.grantTurns(); byteCount >= minRequestBytes && !b.isProbing {
+		b.isProbing = true
+		b.config.Loop.PostAfter(urgentControl.probeInterval, b.runProbes)
+	}
+}
+
+func (b *uplinkBudget) getRate() float64 {
+	if b.isPaused {
+		return minUplinkBytesPerSecond
+	}
+	return b.bytesPerSecond
+}
+
+// payDebt precedes each change of the rate.
+func (b *uplinkBudget) payDebt() {
+	now := b.config.Loop.GetMonotonicTime()
+	b.debtBytes, b.debtTime = max(b.debtBytes-b.getRate()*(now-b.debtTime).Seconds(), 0), now
+}
+
+func (b *uplinkBudget) hasWaitingTurns() bool { return len(b.catchUpTurns)+len(b.backgroundTurns) > 0 }
+
+func (b *uplinkBudget) grantTurns() {
+	if b.cancelTimer != nil {
+		b.cancelTimer()
+		b.cancelTimer = nil
+	}
+	for b.payDebt(); b.hasWaitingTurns(); {
+		if delay := ratelimit.GetCost(b.debtBytes, b.getRate()); delay > uplinkBurst {
+			b.isLimited, b.cancelTimer = true, b.config.Loop.PostAfter(delay-uplinkBurst/2, b.grantTurns)
+			return
+		}
+		turns := &b.backgroundTurns
+		if b.turnCount++; len(b.catchUpTurns) > 0 && (len(b.backgroundTurns) == 0 || b.turnCount%backgroundTurnPeriod != 0) {
+			turns, b.catchUpEndTime = &b.catchUpTurns, b.debtTime+time.Second
+		}
+		serve := (*turns)[0]
+		*turns, b.debtBytes, b.idleTime = slices.Delete(*turns, 0, 1), b.debtBytes+chunkBytes, b.debtTime+uplinkIdleTimeout
+		serve()
+	}
+}
+
+func (b *uplinkBudget) selectControl(now time.Duration) rateControl {
+	switch {
+	case len(b.catchUpTurns) == 0 && now >= b.catchUpEndTime:
+		return backgroundControl
+	case b.isUrgent():
+		return urgentControl
+	default:
+		return catchUpControl
+	}
+}
+
+// runProbes adjusts the rate while it limits the clients.
+func (b *uplinkBudget) runProbes() {
+	if b.isProbing = b.isLimited || b.hasWaitingTurns(); !b.isProbing {
+		return
+	}
+	startTime := b.config.Loop.GetMonotonicTime()
+	control := b.selectControl(startTime)
+	b.isLimited = false
+	pause := func() {
+		b.payDebt()
+		b.isPaused = true
+	}
+	b.probe.startProbe(control.maxQueueDelay, pause, func(isPrompt bool) {
+		factor, interval := control.decreaseFactor, control.probeInterval
+		if b.isSlowStart && isPrompt {
+			factor, interval = slowStartFactor, urgentControl.probeInterval
+		} else if b.isSlowStart {
+			factor, b.isSlowStart = 1.0/slowStartFactor, false
+		} else if isPrompt {
+			factor = control.increaseFactor
+		}
+		b.payDebt()
+		b.isPaused = false
+		maxRate := float64(max(b.config.TotalBytesPerSecond, b.config.ServedBackgroundBytesPerSecond))
+		b.bytesPerSecond = max(min(factor*b.bytesPerSecond, maxRate), minUplinkBytesPerSecond)
+		b.grantTurns()
+		b.config.Loop.PostAfter(max(startTime+interval-b.debtTime, 0), b.runProbes)
+	})
+}
