@@ -20,6 +20,8 @@ const (
 	maxBackfillFailures = 8
 	// maxBackfillBytes bounds the window by the size of the last block.
 	maxBackfillBytes = 48 << 20
+	// Backfill yields to the catch-up of its site for up to maxBackfillYield, and then not for backfillYieldPeriod.
+	maxBackfillYield, backfillYieldPeriod = 20 * time.Second, 3 * time.Minute
 	// After pruneTimeout without a pruned height, the archive has an outage or lacks heights, so backfill fetches them too.
 	pruneTimeout = 20 * time.Second
 )
@@ -29,6 +31,7 @@ const (
 type backfill struct {
 	*services
 	fetcher *backgroundFetcher
+	group   *sharingGroup
 
 	slots            map[types.Height]*backfillSlot
 	window           downloadWindow
@@ -41,6 +44,7 @@ type backfill struct {
 	// pruneTime is when prunedHeight last rose, or had reached the prunable height.
 	prunedHeight types.Height
 	pruneTime    time.Duration
+	yieldEndTime time.Duration
 	// isPaused is set during a delay and during storeSlots.
 	isPaused      bool
 	unsyncedBytes int64
@@ -67,9 +71,15 @@ func (b *backfill) resumeBackfill() {
 	b.advanceBackfill()
 }
 
-// isBackfillSuspended puts catch-up first only while that has more than a window of blocks to fetch. A distant node is always a few heights behind.
+// isBackfillSuspended puts this node's catch-up first while that has more than a window of blocks to fetch. A shorter one, or that of
+// a member of its site, comes first only for maxBackfillYield, because a distant or faulty node is always a few heights behind.
 func (b *backfill) isBackfillSuspended() bool {
-	return b.local.getTarget() > b.local.getTip()+maxCatchUpWindow || b.local.lacksOwnEpochProofs()
+	now := b.config.Loop.GetMonotonicTime()
+	isFarBehind := b.local.getTarget() > b.local.getTip()+maxCatchUpWindow
+	if isFarBehind || now >= b.yieldEndTime+backfillYieldPeriod || b.yieldEndTime == 0 {
+		b.yieldEndTime = now + maxBackfillYield
+	}
+	return isFarBehind || (now < b.yieldEndTime && b.group.isSiteCatchingUp()) || b.local.lacksOwnEpochProofs()
 }
 
 // listGaps returns the missing heights, but not the prunable ones while their verification in the archive advances.

@@ -1,10 +1,10 @@
 package blocksync
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -27,15 +27,13 @@ const (
 // catchUp downloads and applies the blocks between the tip and the target.
 type catchUp struct {
 	*services
+	shared       *sharedDownloader
 	forks        *forkDetector
 	subscription *subscription
 	// isSuspended reports whether state sync has priority.
 	isSuspended func() bool
 
 	slots map[types.Height]*blockSlot
-	// relayed holds the valid downloads of large blocks around the tip, and relayWaits the time that each parent has cost.
-	relayed    map[types.Height]*download
-	relayWaits map[transport.PeerID]time.Duration
 	// clearedHeight is the height up to which slots were removed.
 	clearedHeight    types.Height
 	recentBlockBytes int64
@@ -59,7 +57,11 @@ type blockSlot struct {
 	height types.Height
 	// download is the one that gave proven, or else the older one. second is nil unless the block is overdue.
 	download, second *download
-	proven           *provenBlock
+	// shared replaces both if the block comes from several peers.
+	shared *sharedDownload
+	proven *provenBlock
+	// source has sent the certificate of proven.
+	source *peer
 	// secondSourceTime is when another source is next asked, or 0 before the block follows the tip.
 	secondSourceTime, secondSourceDelay time.Duration
 	isWaitingForSecondSource            bool
@@ -71,14 +73,16 @@ func (c *catchUp) advanceCatchUp() {
 	tip := view.GetHeight() - 1
 	c.clearSlots(tip)
 	if c.isSuspended() {
+		c.stopSharedDownloads()
 		return
 	}
 	if !view.IsLeavingProtocol1() || c.adoptCommittedProtocol(view.GetHeight()) {
 		c.applyNextBlock(&view.Context)
 	}
-	if c.waitForConsensus(tip) {
+	if c.waitForConsensus(tip) || !c.joinGroup(tip) {
 		return
 	}
+	defer c.shared.sendRequests()
 	c.advanceSecondSource(c.slots[tip+1])
 	window := min(maxCatchUpWindow-c.windowReduction, 2+maxCatchUpBytes/(1+c.recentBlockBytes))
 	if c.recentBlockBytes == 0 {
@@ -91,23 +95,18 @@ func (c *catchUp) advanceCatchUp() {
 		if c.slots[height] != nil {
 			continue
 		}
-		relay := c.findRelay(height)
-		if relay != nil && !relay.canDownload() {
+		maxBytes := getMaxBlockObjectBytes(view.Parameters.MaxBlockBytes)
+		if c.fetchSharedBlock(height, maxBytes) {
 			continue
 		}
-		source := relay
-		if relay == nil {
-			source = c.selectBlockSource(height)
-		}
+		source := c.selectBlockSource(height)
 		if source == nil {
 			return
 		}
-		maxBytes := getMaxBlockObjectBytes(view.Parameters.MaxBlockBytes)
 		if height == tip+1 && c.failureCount >= maxBlockFailures {
 			maxBytes = largestBlockObjectBytes
 		}
-		c.fetchBlock(source, height, maxBytes)
-		if c.slots[height].download.isRelay = relay != nil; height == tip+1 {
+		if c.fetchBlock(source, height, maxBytes); height == tip+1 {
 			c.advanceSecondSource(c.slots[height])
 		}
 	}
@@ -152,7 +151,7 @@ func (c *catchUp) clearSlots(tip types.Height) {
 		}
 	}
 	c.clearedHeight, c.failureCount = tip, 0
-	c.forgetRelayedBlocks(tip)
+	c.forgetSharedBlocks(tip)
 }
 
 func (c *catchUp) fetchBlock(source *peer, height types.Height, maxBytes int64) {
@@ -169,11 +168,7 @@ func (c *catchUp) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (
 		}
 		return err
 	}, func(isValid bool) {
-		if isValid && len(started.chunks) > 1 && slot.height > c.clearedHeight && c.relayed[slot.height] == nil {
-			c.relayed[slot.height] = started
-		} else {
-			started.chunks = nil
-		}
+		started.chunks = nil
 		switch {
 		case c.slots[slot.height] != slot || slot.proven != nil:
 		case isValid:
@@ -183,8 +178,6 @@ func (c *catchUp) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (
 		case started != slot.download: // A replaced second source.
 		case slot.second != nil:
 			slot.download, slot.second = slot.second, nil
-		case started.isPending:
-			c.waitForRelay(slot)
 		default:
 			c.discardSlot(slot.height)
 		}
@@ -197,7 +190,7 @@ func (c *catchUp) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (
 func (c *catchUp) acceptBlock(slot *blockSlot, valid *download, proven *provenBlock) {
 	c.downloads.abandonDownload(slot.download)
 	c.downloads.stopDownload(slot.second)
-	slot.download, slot.second, slot.proven = valid, nil, proven
+	slot.download, slot.second, slot.proven, slot.source = valid, nil, proven, valid.source
 	c.recentBlockBytes, c.recentDownloadTime = max(valid.objectBytes, c.recentBlockBytes/2), c.config.Loop.GetMonotonicTime()-valid.startTime
 	if c.slowBlockCount++; c.recentDownloadTime < responseTimeout+valid.getSlowStartTime() || c.slowBlockCount >= maxCatchUpWindow-c.windowReduction {
 		c.windowReduction, c.slowBlockCount = max(c.windowReduction-1, 0), 0
@@ -227,13 +220,15 @@ func (c *catchUp) applyNextBlock(ownContext *types.Context) {
 
 func (c *catchUp) finishBlock(slot *blockSlot, err error) {
 	c.isApplying = false
-	height, source := slot.proven.getHeight(), slot.download.source
+	height, source := slot.proven.getHeight(), slot.source
 	if c.local.getTip() < height {
 		// A certified block that does not apply is from another branch of a fork, or the node has
 		// halted. Another source may hold this node's branch.
 		c.peers.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
 		delete(c.slots, height)
-		delete(c.relayed, height)
+		if slot.shared != nil {
+			c.shared.rejectObject(slot.shared, err)
+		}
 		c.hasRefusedBlock = true
 		if commit := &slot.proven.commit; commit.Header.Context != c.config.GetView().Context {
 			c.forks.reportPeerCommit(&commit.Header, commit.Certificate)
@@ -247,6 +242,9 @@ func (c *catchUp) finishBlock(slot *blockSlot, err error) {
 	}
 	if height == c.local.getTarget() && len(c.subscription.publishers) == 0 {
 		// The chain has moved on during the download.
+		if slot.shared != nil { // Its source may be as far behind as this node.
+			source = cmp.Or(c.peers.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height }), source)
+		}
 		c.peers.sendMessage(source, &statusRequest{})
 	}
 	c.advanceSync()
@@ -305,4 +303,13 @@ func (c *catchUp) adoptCommittedProtocol(stopHeight types.Height) bool {
 		return false
 	}
 	return true
+}
+
+// recordBlockSize halves recentBlockBytes at most, because the last block before an outage may be unusually small.
+func (c *catchUp) recordBlockSize(committed *types.Block) {
+	byteCount := int64(1)
+	for _, slice := range committed.Slices {
+		byteCount += int64(len(slice.Bytes))
+	}
+	c.recentBlockBytes = max(byteCount, c.recentBlockBytes/2)
 }

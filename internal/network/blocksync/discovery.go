@@ -10,8 +10,8 @@ import (
 const (
 	// probeInterval is the period of status requests while the node is behind or the chain is silent.
 	probeInterval = 500 * time.Millisecond
-	// probeFanout is the number of peers asked each time. Far behind, more are asked, to find a
-	// recent snapshot and several sources at once.
+	// probeFanout is the number of peers asked each time. Further behind, more are asked, to find
+	// several sources at once.
 	probeFanout     = 2
 	wideProbeFanout = 12
 	// hintDelay lets consensus deliver a block that a peer has committed just before this node.
@@ -110,9 +110,14 @@ func (d *tipDiscovery) verifyTip(source *peer) {
 
 func (d *tipDiscovery) raiseTarget(height types.Height) {
 	d.local.target.Store(uint64(max(height, d.local.getTarget())))
-	if now := d.config.Loop.GetMonotonicTime(); height > d.local.getTip()+2 && now >= d.nextWideProbeTime {
-		d.nextWideProbeTime = now + 4*probeInterval
+	now, tip := d.config.Loop.GetMonotonicTime(), d.local.getTip()
+	if d.stateSync.targetTime = now; height <= tip+maxStreamedLag || now < d.nextWideProbeTime {
+		return
+	}
+	d.nextWideProbeTime = now + 4*probeInterval
+	if height <= tip+min(minSnapshotLag, d.config.StateSyncLag) {
 		d.probePeers(wideProbeFanout)
+	} else if !d.stateSync.isCollecting {
 		d.stateSync.collectSnapshotOffers()
 	}
 }

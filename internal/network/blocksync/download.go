@@ -61,8 +61,8 @@ type download struct {
 	cancelTimer   func()
 	// duration is set when a background download has succeeded.
 	duration time.Duration
-	// A source that isRelay serves its other children too. isPending says that it does not have the block yet.
-	isRelay, isPending bool
+	// claimedBytes is the size in the last response, even if that was refused.
+	claimedBytes int64
 }
 
 // startDownload fetches an object of at most maxBytes. Unless the download is stopped, done is called
@@ -109,7 +109,7 @@ func (d *download) getSlowStartTime() time.Duration {
 }
 
 func (d *download) scaleTimeout(timeout time.Duration) time.Duration {
-	if d.id&backgroundIDBit != 0 || d.isRelay {
+	if d.id&backgroundIDBit != 0 {
 		timeout <<= backgroundTimeoutDoublings
 	}
 	return timeout << d.allowance.timeoutCount
@@ -164,6 +164,7 @@ func (d *downloader) handleChunk(sender *peer, chunk *chunkResponse) {
 	if active.source != sender || int64(chunk.chunkIndex) >= int64(len(active.chunks)) || active.chunks[chunk.chunkIndex] != nil {
 		return
 	}
+	active.claimedBytes = chunk.objectBytes
 	if err := active.checkChunk(chunk); err != nil {
 		d.finishDownload(active, err)
 		return
@@ -189,8 +190,6 @@ func (d *downloader) handleChunk(sender *peer, chunk *chunkResponse) {
 func (d *download) checkChunk(chunk *chunkResponse) error {
 	expectedBytes := min(chunkBytes, chunk.objectBytes-int64(chunk.chunkIndex)*chunkBytes)
 	switch {
-	case chunk.objectBytes == 0 && slices.Equal(chunk.data, []byte{pendingMarker}):
-		return errPending
 	case chunk.objectBytes == 0, d.objectBytes != 0 && chunk.objectBytes != d.objectBytes:
 		// An honest source's block object grows when the confirm certificate arrives.
 		return errUnavailable
@@ -239,10 +238,10 @@ func (d *downloader) isActive(started *download) bool {
 
 // fetchVerified downloads an object and runs verifyObject on it off the loop. It records a failure of
 // either against the source, and then calls done on the loop with whether both succeeded.
-func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) (started *download) {
+func (d *downloader) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
 	return d.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
 		finish := func() {
-			if started.isPending = started.isRelay && errors.Is(err, errPending); err != nil && !started.isPending {
+			if err != nil {
 				d.reportFailure(source, key, err)
 			}
 			done(err == nil)

@@ -36,7 +36,7 @@ func (e *epochSync) advanceEpochProofs() {
 	lastHeight := e.config.Genesis.Parameters.EpochLength.GetLastHeight(epoch)
 	now := e.config.Loop.GetMonotonicTime()
 	source := e.peers.selectPeer(func(candidate *peer) bool {
-		isNeededForSnapshot := candidate.snapshotHeight >= e.stateSync.getMinSnapshotHeight() && e.stateSync.lacksEpochProofOfSnapshot(candidate)
+		isNeededForSnapshot := candidate.snapshotHeight >= e.stateSync.getMinSnapshotHeight(candidate) && e.stateSync.lacksEpochProofOfSnapshot(candidate)
 		return (candidate.claimedTip > lastHeight || isNeededForSnapshot) && candidate.downloadCount == 0 && candidate.disputeEnd <= now
 	})
 	if source == nil {

@@ -28,7 +28,7 @@ func (n *testNode) isDownloadingSnapshot() bool {
 			return true
 		}
 	}
-	return false
+	return n.stateSync.download != nil
 }
 
 func TestNodeInstallsNoSnapshotOfAnotherBranchWhoseBlocksAreWithheld(t *testing.T) {

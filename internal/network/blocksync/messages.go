@@ -17,8 +17,6 @@ const (
 	chunkBytes = 256 << 10
 	// backgroundIDBit is set in the id of a download that needs only the spare capacity of its source.
 	backgroundIDBit = 1 << 31
-	// pendingMarker is the only data byte of an unavailable block that the sender expects to have soon.
-	pendingMarker = 1
 )
 
 type messageType uint8
@@ -73,6 +71,13 @@ const (
 	archiveReportObject
 	// queueProbeObject has no bytes. Every node answers that it is unavailable, which measures a round trip.
 	queueProbeObject
+	// sharedBlockObject is a commitProof without results in chunk 0, and the block in the further chunks, which alone count as
+	// its size. Unlike in a blockObject, those are the same at every node. Its index is the height.
+	sharedBlockObject
+	// The notices have no bytes and need no answer. Their index is the tip of a node that catches up, and the height of the
+	// snapshot that it downloads.
+	catchUpNoticeObject
+	snapshotNoticeObject
 )
 
 type objectKey struct {

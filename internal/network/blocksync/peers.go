@@ -36,7 +36,6 @@ var (
 	errTimeout     = errors.New("peer sent too slowly")
 	errUnavailable = errors.New("peer does not have the object")
 	errTooLarge    = fmt.Errorf("%w within the size limit", errUnavailable)
-	errPending     = fmt.Errorf("%w yet", errUnavailable)
 )
 
 // peer is what is known about one remote node, as a source and as a client.
@@ -73,7 +72,14 @@ type peer struct {
 	backgroundCount      int
 	backgroundAllowance  timeoutAllowance
 
+	membership membership
+	// isOnMachine is set by refreshMachines.
+	isOnMachine bool
+	// stallTime is how long shared downloads have stood still for the peer. They do not ask it until exclusionEndTime.
+	stallTime, exclusionEndTime time.Duration
+
 	requestQueue
+	deferredCount   int
 	backgroundQueue requestQueue
 	// Requests for pruned heights have their own queue, so that a silent archive delays no others.
 	archiveQueue  requestQueue
@@ -142,6 +148,12 @@ func (t *peerTable) refreshPeers() {
 	}
 }
 
+func (t *peerTable) refreshMachines() {
+	for _, entry := range t.list {
+		entry.isOnMachine = t.config.IsOnMachine(entry.id)
+	}
+}
+
 // selectPeer returns a random connected peer that is eligible and not in backoff, or nil. Selection is
 // weighted by power, so that faulty validators get a minority of the requests however many they are, and by nearness.
 // The peers without power together weigh a tenth of the validator set.
@@ -193,6 +205,17 @@ func (t *peerTable) recordFailure(source *peer, err error) {
 	source.failureCount++
 	if source.backoffEnd = max(source.backoffEnd, now+backoff); !errors.Is(err, errUnavailable) {
 		source.faultEnd = source.backoffEnd
+	}
+}
+
+// requestAllStatuses asks every connected peer, or in a large set a random run of transport.MaxDirectFanout.
+func (t *peerTable) requestAllStatuses() {
+	t.refreshPeers()
+	firstIndex := t.random.IntN(max(len(t.list), 1))
+	for offset := range min(len(t.list), transport.MaxDirectFanout) {
+		if recipient := t.list[(firstIndex+offset)%len(t.list)]; t.config.Network.IsConnected(recipient.id) {
+			t.sendMessage(recipient, &statusRequest{})
+		}
 	}
 }
 

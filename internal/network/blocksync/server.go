@@ -28,7 +28,8 @@ const (
 // server answers the status and chunk requests of peers, within the serving budgets.
 type server struct {
 	*services
-	catchUp     *catchUp
+	shared      *sharedDownloader
+	deferred    []deferredRequest
 	history     *historySync
 	leases      snapshotLeases
 	subscribers subscriberList
@@ -60,7 +61,7 @@ func (s *server) getStatus() *statusResponse {
 		return cached
 	}
 	status := &statusResponse{tipCommit: s.readCommitCertificate(tip)}
-	heights, _ := s.config.Store.ListSnapshots() // Without a list, no snapshot is offered.
+	heights, _ := s.config.Store.ListAllSnapshots() // Without a list, no snapshot is offered.
 	// Only a snapshot below the tip is offered, because the next commit certifies its context.
 	if count, _ := slices.BinarySearch(heights, tip); count > 0 {
 		if height, size := s.leases.selectOffer(heights[count-1]); height > 0 {
@@ -98,6 +99,13 @@ func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
 		}
 		return
 	}
+	if request.key.kind == catchUpNoticeObject || request.key.kind == snapshotNoticeObject {
+		s.shared.group.handleNotice(client, request.key)
+		return
+	}
+	if s.deferRequest(client, request) {
+		return
+	}
 	if request.key.kind == queueProbeObject {
 		if s.peers.admitMessage(client) {
 			s.peers.sendMessage(client, &chunkResponse{downloadID: request.downloadID})
@@ -120,7 +128,7 @@ func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
 }
 
 func (s *server) needsArchive(key objectKey) bool {
-	return (key.kind == blockObject || key.kind == commitObject) && types.Height(key.index) <= s.config.Store.GetPrunedHeight()
+	return (key.kind == blockObject || key.kind == sharedBlockObject || key.kind == commitObject) && types.Height(key.index) <= s.config.Store.GetPrunedHeight()
 }
 
 // serveNextRequest serves the requests of a client's queue one at a time. A client that has overdrawn its own or
@@ -136,15 +144,15 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 		return
 	}
 	isSparse := s.config.Loop.GetMonotonicTime() >= queue.busyEndTime
-	s.uplink.requestTurn(request.isBackground(), isSparse, func() { s.serveRequest(client, queue, request, s.uplink.finishTurn) })
+	s.uplink.requestTurn(client, request.isBackground(), isSparse, func() { s.serveRequest(client, queue, request, s.uplink.finishTurn) })
 }
 
 // serveRequest answers request, passes the size of the answer to onSent, and continues with queue.
 func (s *server) serveRequest(client *peer, queue *requestQueue, request *chunkRequest, onSent func(byteCount int)) {
-	response := s.catchUp.answerFromDownloads(request)
+	response := s.shared.findChunk(request)
 	var readBytes int64
 	var retained *vfs.Reader
-	if request.key.kind == snapshotObject {
+	if request.key.kind == snapshotObject && response == nil {
 		retained = s.leases.retainSnapshot(client.id, types.Height(request.key.index))
 	}
 	s.config.Loop.RunInBackground(func() {
@@ -181,7 +189,7 @@ func (s *server) spendBudgets(client *peer, request *chunkRequest, byteCount int
 // a share of the whole object if that had to be read. retained is the requested snapshot, or nil.
 func (s *server) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkResponse, int64) {
 	response := &chunkResponse{downloadID: request.downloadID, chunkIndex: request.chunkIndex}
-	offset := int64(request.chunkIndex) * chunkBytes
+	offset := (int64(request.chunkIndex) - int64(getProofChunkCount(request.key.kind))) * chunkBytes
 	if request.key.kind == snapshotObject {
 		var err error
 		if response.data, response.objectBytes, err = s.readSnapshotChunk(types.Height(request.key.index), retained, offset, chunkBytes); err != nil {
@@ -198,7 +206,11 @@ func (s *server) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkR
 			s.cache.addObject(request.key, object)
 		}
 	}
-	if size := int64(len(object)); offset < size {
+	if size := int64(len(object)); offset < 0 {
+		if response.data = s.encodeBlockProof(types.Height(request.key.index)); response.data != nil {
+			response.objectBytes = size
+		}
+	} else if offset < size {
 		response.data, response.objectBytes = object[offset:min(size, offset+chunkBytes)], size
 		if request.isBackground() && offset+chunkBytes >= size { // No other client is likely to need it soon.
 			s.cache.removeObject(request.key)
@@ -232,6 +244,10 @@ func (s *server) encodeObject(key objectKey) []byte {
 		if committed, err := s.config.Store.GetFullHistory().ReadUndecoded(height); err == nil {
 			return committed.Block.AppendTo((&commitProof{commit: committed.Commit, confirm: committed.Confirm}).appendTo(nil))
 		}
+	case sharedBlockObject:
+		if committed, err := s.config.Store.GetFullHistory().ReadUndecoded(height); err == nil {
+			return committed.Block.AppendTo(nil)
+		}
 	case commitObject:
 		if commit, err := s.config.Store.GetFullHistory().ReadCommit(height); err == nil {
 			proof := &commitProof{commit: *commit, successor: s.readCommitCertificate(height + 1)}
@@ -251,9 +267,21 @@ func (s *server) encodeObject(key objectKey) []byte {
 		if s.referenceLogs != nil {
 			return encodeShard(s.referenceLogs, key)
 		}
-	case snapshotObject, archiveReportObject, queueProbeObject:
+	case snapshotObject, archiveReportObject, queueProbeObject, catchUpNoticeObject, snapshotNoticeObject:
 	}
 	return nil
+}
+
+// encodeBlockProof returns chunk 0 of the sharedBlockObject of height, or nil.
+func (s *server) encodeBlockProof(height types.Height) []byte {
+	commit, err := s.config.Store.GetFullHistory().ReadCommit(height)
+	if err != nil {
+		return nil
+	}
+	proof := &commitProof{commit: *commit}
+	proof.commit.Results = nil
+	proof.confirm, _ = s.config.Store.GetFullHistory().ReadConfirm(height) // It is optional.
+	return proof.appendTo(nil)
 }
 
 // objectCache is a thread-safe list of recently encoded objects, oldest first.

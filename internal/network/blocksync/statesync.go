@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -17,7 +19,7 @@ import (
 
 const (
 	// snapshotSampleCount offers are drawn and the most recent is taken, which shortens the replay.
-	snapshotSampleCount = 6
+	snapshotSampleCount = 24
 	// maxBlockFailures failed downloads of the next block make any newer snapshot acceptable: the
 	// peers may have pruned the block.
 	maxBlockFailures = 4
@@ -26,6 +28,15 @@ const (
 	maxCatchUpSuspension = 2 * time.Second
 	// maxFirstSnapshotWait is that bound for a node without a block, which would replay the whole chain.
 	maxFirstSnapshotWait = 10 * time.Second
+	// While the chain advances without this node, a snapshot earns further time at minSuspensionBytesPerSecond.
+	minSuspensionBytesPerSecond = 1 << 20
+	// A snapshot that is at least minSnapshotLag heights ahead is preferred to blocks with snapshotCostFactor times its bytes.
+	// It leaves those blocks to backfill, and the blocks of its own download to catch-up.
+	minSnapshotLag, snapshotCostFactor = 10, 2
+	// sizeProbeInterval separates the requests for the size of the chain's recent blocks.
+	sizeProbeInterval = 10 * time.Second
+	// The offers are collected up to maxCollectionCount times, until half of the power has answered.
+	maxCollectionCount = 8
 	// proofRetryInterval separates the requests for a history proof to a peer that gave none.
 	proofRetryInterval = 2 * time.Second
 )
@@ -35,15 +46,25 @@ var errUnprovenTip = errors.New("the snapshot is not proved to extend this node'
 // stateSync selects, downloads and installs a snapshot.
 type stateSync struct {
 	*services
+	shared  *sharedDownloader
 	catchUp *catchUp
 	history *historySync
 	forks   *forkDetector
 
 	// unprovenHeight is that of the last snapshot that was not shown to extend the tip, or 0 after one that was.
-	unprovenHeight    atomic.Uint64
-	isActive          bool
-	hasFailed         bool
-	collectionEndTime time.Duration
+	unprovenHeight  atomic.Uint64
+	isActive        bool
+	hasFailed       bool
+	isCollecting    bool
+	collectionCount int
+	// blockBytes is the size that a peer has claimed for a recent block, or 0. The next request for it follows sizeProbeTime.
+	blockBytes    int64
+	sizeProbeTime time.Duration
+	// targetTime is when the target last rose.
+	targetTime time.Duration
+	// height and download are those of the active snapshot. download is nil unless it is shared.
+	height   types.Height
+	download *sharedDownload
 	// firstWaitEndTime bounds isWaitingForFirstSnapshot. It is 0 until the first offer.
 	firstWaitEndTime time.Duration
 	// startTip and startTime are those of the active download.
@@ -60,19 +81,28 @@ func (s *stateSync) isCatchUpSuspended() bool {
 	if s.local.getTip() == 0 {
 		return s.isWaitingForFirstSnapshot()
 	}
-	return s.isActive && !s.hasFailed && s.local.getTip() > s.startTip && s.config.Loop.GetMonotonicTime() < s.startTime+maxCatchUpSuspension
+	return s.isActive && !s.hasFailed && s.local.getTip() > s.startTip && s.config.Loop.GetMonotonicTime() < s.startTime+maxCatchUpSuspension+s.getEarnedTime()
+}
+
+// getEarnedTime returns what the progress of the snapshot adds to the suspension of catch-up.
+func (s *stateSync) getEarnedTime() time.Duration {
+	maxSilence := 2*s.config.GetView().Parameters.GetBlockInterval() + 2*probeInterval
+	if s.download == nil || s.config.Loop.GetMonotonicTime() > s.targetTime+maxSilence {
+		return 0
+	}
+	return ratelimit.GetCost(s.download.firstMissingIndex*chunkBytes, minSuspensionBytesPerSecond)
 }
 
 // isWaitingForFirstSnapshot keeps a node without a block from applying one while a snapshot is on offer. With that block it
 // would need a history proof, which a peer of an earlier release never gives.
 func (s *stateSync) isWaitingForFirstSnapshot() bool {
 	now := s.config.Loop.GetMonotonicTime()
-	hasOffer := s.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.config.StateSyncLag })
+	hasOffer := s.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.getSnapshotLag(entry) })
 	// Until the epoch proofs have given a target, there is no block to wait with.
 	if hasOffer && s.firstWaitEndTime == 0 && s.local.getTarget() > 0 {
 		s.firstWaitEndTime = now + maxFirstSnapshotWait
 	}
-	return hasOffer && !s.hasFailed && now < s.firstWaitEndTime
+	return hasOffer && !s.hasFailed && now < s.firstWaitEndTime+s.getEarnedTime()
 }
 
 func (s *stateSync) beginStateSync() {
@@ -80,17 +110,59 @@ func (s *stateSync) beginStateSync() {
 	s.config.Loop.PostAfter(maxCatchUpSuspension, s.advanceSync)
 }
 
+// collectSnapshotOffers asks all peers for their status, to find a recent snapshot and all of its holders. A node that has just
+// started has few links, so it repeats that.
 func (s *stateSync) collectSnapshotOffers() {
-	s.collectionEndTime = s.config.Loop.GetMonotonicTime() + s.config.OfferCollectionTime
-	s.config.Loop.PostAfter(s.config.OfferCollectionTime, s.advanceSync)
+	s.peers.requestAllStatuses()
+	s.probeBlockSize()
+	s.isCollecting = true
+	s.config.Loop.PostAfter(s.config.OfferCollectionTime, func() {
+		var power types.Power
+		for _, entry := range s.peers.list {
+			if entry.claimedTip > 0 {
+				power += entry.power
+			}
+		}
+		if s.collectionCount++; 2*power < s.peers.validators.GetTotalPower() && len(s.peers.list) <= transport.MaxDirectFanout && s.collectionCount < maxCollectionCount {
+			s.collectSnapshotOffers()
+			return
+		}
+		s.isCollecting = false
+		s.advanceSync()
+	})
 }
 
-func (s *stateSync) getMinSnapshotHeight() types.Height {
+// probeBlockSize requests only the first chunk of the target's block, which is small.
+func (s *stateSync) probeBlockSize() {
+	now, height := s.config.Loop.GetMonotonicTime(), s.local.getTarget()
+	if source := s.peers.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height }); source != nil && now >= s.sizeProbeTime {
+		s.sizeProbeTime = now + sizeProbeInterval
+		var probe *download
+		probe = s.downloads.startDownload(source, objectKey{kind: sharedBlockObject, index: uint64(height)}, 0, func([][]byte, error) {
+			if s.blockBytes = probe.claimedBytes; s.blockBytes == 0 {
+				s.sizeProbeTime = 0
+			}
+			s.advanceSync()
+		})
+	}
+}
+
+// getSnapshotLag returns how many heights above the tip the snapshot of source must be to cost less than the blocks.
+func (s *stateSync) getSnapshotLag(source *peer) types.Height {
+	blockBytes := max(s.blockBytes, s.catchUp.recentBlockBytes)
+	if blockBytes < chunkBytes {
+		return s.config.StateSyncLag
+	}
+	return min(max(types.Height(snapshotCostFactor*source.snapshotBytes/blockBytes), minSnapshotLag), s.config.StateSyncLag)
+}
+
+// getMinSnapshotHeight returns the lowest height at which the snapshot of source is preferred to blocks.
+func (s *stateSync) getMinSnapshotHeight(source *peer) types.Height {
 	if s.catchUp.failureCount >= maxBlockFailures {
 		return s.local.getTip() + 1
 	}
 	// Another snapshot would leave the node downloadLag behind again, so blocks go first unless the lag has grown well beyond that.
-	return s.local.getTip() + s.config.StateSyncLag + 2*s.downloadLag
+	return s.local.getTip() + s.getSnapshotLag(source) + 2*s.downloadLag
 }
 
 // lacksEpochProofOfSnapshot reports whether source's snapshot is at or above a cutoff whose proof the light client
@@ -103,30 +175,43 @@ func (s *stateSync) advanceStateSync() {
 	if tip := s.local.getTip(); tip > s.downloadEndHeight && s.local.getTarget() <= tip {
 		s.downloadLag = 0
 	}
-	minHeight := s.getMinSnapshotHeight()
-	if s.isActive || s.catchUp.hasRefusedBlock || s.local.getTarget() < minHeight ||
-		s.config.Loop.GetMonotonicTime() < s.collectionEndTime {
+	if s.height > 0 {
+		s.shared.group.announceSnapshot(s.height)
+	}
+	if s.isActive || s.catchUp.hasRefusedBlock || s.local.getTarget() <= s.local.getTip()+1 || s.isCollecting {
 		return
 	}
-	if source := s.selectSnapshotSource(minHeight); source != nil {
-		s.beginStateSync()
+	if source := s.selectSnapshotSource(); source != nil {
+		if s.beginStateSync(); s.shared.isEnabled() {
+			s.height = source.snapshotHeight
+			s.shared.group.announceSnapshot(s.height)
+		}
 		s.fetchSnapshotCommit(source, source.snapshotHeight, source.snapshotBytes)
 	}
 }
 
-// selectSnapshotSource prefers a recent snapshot. Faulty peers can always claim the most recent one,
-// so after a failure the choice is by power alone.
-func (s *stateSync) selectSnapshotSource(minHeight types.Height) *peer {
+// selectSnapshotSource prefers the snapshot that the site downloads, and then a recent one. Faulty peers can always
+// claim the most recent one, so after a failure the choice is by power alone.
+func (s *stateSync) selectSnapshotSource() *peer {
+	if !slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight > s.local.getTip() }) {
+		return nil
+	}
 	maxBytes, sampleCount := s.getMaxSnapshotBytes(), snapshotSampleCount
+	isEligible := func(candidate *peer) bool {
+		return candidate.snapshotHeight >= s.getMinSnapshotHeight(candidate) && candidate.snapshotHeight < s.local.getTarget() && candidate.snapshotBytes <= maxBytes &&
+			!s.lacksEpochProofOfSnapshot(candidate) && candidate.proofRetryTime <= s.config.Loop.GetMonotonicTime()
+	}
+	selectHolder := func(height types.Height) *peer {
+		return s.peers.selectPeer(func(candidate *peer) bool { return candidate.snapshotHeight == height && isEligible(candidate) })
+	}
 	if s.hasFailed {
 		sampleCount = 1
+	} else if height := s.shared.group.findGroupSnapshot(func(height types.Height) bool { return selectHolder(height) != nil }); height > 0 {
+		return selectHolder(height)
 	}
 	var best *peer
 	for range sampleCount {
-		sample := s.peers.selectPeer(func(candidate *peer) bool {
-			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.local.getTarget() && candidate.snapshotBytes <= maxBytes &&
-				!s.lacksEpochProofOfSnapshot(candidate) && candidate.proofRetryTime <= s.config.Loop.GetMonotonicTime()
-		})
+		sample := s.peers.selectPeer(isEligible)
 		if sample == nil {
 			break
 		}
@@ -225,14 +310,15 @@ func (s *stateSync) proveAncestry(source *peer, proof *commitProof, proceed func
 
 func (s *stateSync) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes int64, ancestors ancestry) {
 	var state *chain.State
-	s.downloads.fetchVerified(source, objectKey{kind: snapshotObject, index: uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
+	restoreState := func(chunks [][]byte) (err error) {
 		// net.Buffers reads the chunks without joining them, and releases each one once it is read.
 		state, err = chain.RestoreState(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme, proof.commit.NextContext)
 		if err == nil && s.config.StageSnapshot != nil {
 			s.config.StageSnapshot(state)
 		}
 		return err
-	}, func(isValid bool) {
+	}
+	finish := func(isValid bool) {
 		if !isValid || proof.getHeight() <= s.local.getTip() || s.catchUp.hasRefusedBlock {
 			s.finishStateSync(source, isValid)
 			return
@@ -244,7 +330,26 @@ func (s *stateSync) fetchSnapshot(source *peer, proof *commitProof, snapshotByte
 		} else {
 			installSnapshot(ancestors)
 		}
+	}
+	key := objectKey{kind: snapshotObject, index: uint64(proof.getHeight())}
+	if s.height == 0 {
+		s.downloads.fetchVerified(source, key, snapshotBytes, restoreState, finish)
+		return
+	}
+	s.download = s.shared.startDownload(key, snapshotBytes, snapshotBytes, func(chunks [][]byte, _ *peer, err error) {
+		if err != nil {
+			finish(false)
+			return
+		}
+		s.config.Loop.RunInBackground(func() { err = restoreState(chunks) }, func() {
+			if err != nil {
+				s.shared.rejectObject(s.download, err)
+			}
+			finish(err == nil)
+		})
 	})
+	s.download.holders = []*peer{source}
+	s.shared.sendRequests()
 }
 
 func (s *stateSync) installSnapshot(source *peer, state *chain.State, proof *commitProof, ancestors ancestry) {
@@ -257,6 +362,7 @@ func (s *stateSync) installSnapshot(source *peer, state *chain.State, proof *com
 				s.downloadLag = types.Height(elapsed / s.config.GetView().Parameters.GetBlockInterval())
 				s.downloadEndHeight = proof.getHeight() + s.downloadLag
 			}
+			s.catchUp.recentBlockBytes = max(s.catchUp.recentBlockBytes, s.blockBytes)
 			s.finishStateSync(source, err == nil)
 		})
 	})
@@ -266,7 +372,9 @@ func (s *stateSync) finishStateSync(source *peer, isSuccessful bool) {
 	if err := s.config.Store.DiscardStagedSnapshot(); err != nil {
 		s.config.Logger.Warn("cannot remove the staged snapshot", "error", err)
 	}
-	s.isActive, s.hasFailed, source.snapshotHeight = false, !isSuccessful, 0
+	s.shared.group.own.snapshotEndTime = 0
+	s.shared.removeDownload(s.download)
+	s.isActive, s.hasFailed, s.height, s.download, source.snapshotHeight = false, !isSuccessful, 0, nil, 0
 	s.advanceSync()
 }
 

@@ -21,8 +21,7 @@ import (
 
 // Defaults of the limits in Config.
 const (
-	// DefaultStateSyncLag blocks of 15,000 transfers replay in about three times the time of a snapshot
-	// of a million accounts. Below it replay wins, because it leaves no history to backfill.
+	// A snapshot that is DefaultStateSyncLag heights ahead is preferred to blocks, however small those are.
 	DefaultStateSyncLag        = 100
 	DefaultOfferCollectionTime = 200 * time.Millisecond
 	DefaultMaxSnapshotBytes    = 4 << 30
@@ -85,8 +84,6 @@ type Config struct {
 	GetSpareShare func() float64
 	// IsOnMachine and IsAtSite, if set, report whether a peer is linked and that near. They are thread-safe.
 	IsOnMachine, IsAtSite func(transport.PeerID) bool
-	// GetParent, if set, returns this node's parent in the relay tree that carries the block of height, or the zero PeerID.
-	GetParent func(height types.Height) transport.PeerID
 	// GetPrunableHeight, if set, returns the height up to which the store will be pruned once the archive has been verified.
 	GetPrunableHeight func() types.Height
 
@@ -118,6 +115,7 @@ type Syncer struct {
 	*services
 	discovery    *tipDiscovery
 	epochs       *epochSync
+	shared       *sharedDownloader
 	catchUp      *catchUp
 	stateSync    *stateSync
 	fetcher      *backgroundFetcher
@@ -159,23 +157,24 @@ func New(config Config) *Syncer {
 func newComponents(shared *services) *Syncer {
 	s := &Syncer{services: shared, forks: &forkDetector{shared}, subscription: &subscription{services: shared}}
 	s.fetcher = &backgroundFetcher{services: shared, durations: map[objectKind][]time.Duration{}}
-	s.backfill = &backfill{services: shared, fetcher: s.fetcher, slots: map[types.Height]*backfillSlot{}}
+	s.shared = &sharedDownloader{services: shared, group: &sharingGroup{services: shared}}
+	s.backfill = &backfill{services: shared, fetcher: s.fetcher, group: s.shared.group, slots: map[types.Height]*backfillSlot{}}
 	s.history = &historySync{services: shared, fetcher: s.fetcher, tree: historytree.New(s.config.Store.GetSideFile(historyTreeFileName))}
 	s.catchUp = &catchUp{
-		services: shared, forks: s.forks, subscription: s.subscription, slots: map[types.Height]*blockSlot{},
-		relayed: map[types.Height]*download{}, relayWaits: map[transport.PeerID]time.Duration{},
+		services: shared, shared: s.shared, forks: s.forks, subscription: s.subscription, slots: map[types.Height]*blockSlot{},
 	}
-	s.stateSync = &stateSync{services: shared, catchUp: s.catchUp, history: s.history, forks: s.forks}
+	s.stateSync = &stateSync{services: shared, shared: s.shared, catchUp: s.catchUp, history: s.history, forks: s.forks}
 	s.discovery = &tipDiscovery{services: shared, forks: s.forks, stateSync: s.stateSync}
 	s.epochs = &epochSync{services: shared, discovery: s.discovery, stateSync: s.stateSync, forks: s.forks}
 	s.barrier = &readBarrier{services: shared, discovery: s.discovery}
 	s.server = &server{
-		services: shared, catchUp: s.catchUp, history: s.history, subscribers: subscriberList{config: s.config},
+		services: shared, shared: s.shared, history: s.history, subscribers: subscriberList{config: s.config},
 		leases: snapshotLeases{config: s.config, byClient: map[transport.PeerID]*snapshotLease{}},
 		uplink: uplinkBudget{services: shared, probe: queueProbe{services: shared}, isUrgent: func() bool {
 			return s.discovery.isSilent() || s.GetTarget() > s.local.getTip()+maxStreamedLag
 		}},
 	}
+	s.shared.onChange = s.server.resumeDeferredRequests
 	s.catchUp.isSuspended, s.downloads.onTimeout = s.stateSync.isCatchUpSuspended, s.catchUp.handleTimeout
 	s.downloads.onInvalidCertificate = func(source *peer) { s.forks.suspectFork(source, source.claimedTip) }
 	s.advanceSync = func() {
@@ -231,7 +230,7 @@ func (s *Syncer) dispatchMessage(sender *peer, decoded message) {
 	case *chunkResponse:
 		if probe := &s.server.uplink.probe; typed.downloadID == probe.id {
 			probe.handleAnswer(sender)
-		} else {
+		} else if !s.shared.handleChunk(sender, typed) {
 			s.downloads.handleChunk(sender, typed)
 		}
 	case *barrierRequest:
@@ -276,6 +275,7 @@ func (s *Syncer) runProbeTimer() {
 	}
 	s.subscription.renewSubscriptions(view, isSilent)
 	s.forks.advanceForkSearches()
+	s.server.resumeDeferredRequests()
 	s.advanceSync()
 }
 

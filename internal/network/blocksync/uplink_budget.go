@@ -5,22 +5,25 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
 // Channels have priorities within a link, but the links of a node, and of the other nodes on its machine, share one uplink whose
 // rate nobody knows. So all chunks for other machines share one rate, which follows a queueProbe. See journal/recovery-traffic.md.
 const (
 	// minUplinkBytesPerSecond applies whatever the probes and the commits.
-	minUplinkBytesPerSecond     = 64 << 10
-	initialUplinkBytesPerSecond = 2 << 20
-	// After uplinkIdleTimeout without a chunk, the rate starts again from the initial one.
+	minUplinkBytesPerSecond = 64 << 10
+	// The rate starts at that of one chunk on an idle TCP connection to the client, taken to be at most maxStartRoundTrip away.
+	minStartRoundTrip, maxStartRoundTrip = 2 * time.Millisecond, 40 * time.Millisecond
+	// After uplinkIdleTimeout without a chunk, the rate starts again.
 	uplinkIdleTimeout = 10 * time.Second
 	// uplinkBurst makes up for the precision of timers.
 	uplinkBurst = 2 * time.Millisecond
 	// Background requests get one turn in backgroundTurnPeriod while others wait.
 	backgroundTurnPeriod = 16
-	// slowStartFactor replaces the increase until a probe is late.
-	slowStartFactor = 2
+	// Until a probe is late, the rate grows by slowStartFactor in slowStartRoundTrips of the probe.
+	slowStartFactor     = 2
+	slowStartRoundTrips = 3
 )
 
 // rateControl holds the parameters of the rate for one class of requests.
@@ -58,9 +61,12 @@ type uplinkBudget struct {
 
 // requestTurn calls serve, possibly at once, which must be followed by finishTurn. A client that isSparse has had no large chunk
 // lately, and goes first, so that the small objects which precede a download are prompt.
-func (b *uplinkBudget) requestTurn(isBackground, isSparse bool, serve func()) {
+func (b *uplinkBudget) requestTurn(client *peer, isBackground, isSparse bool, serve func()) {
 	if now := b.config.Loop.GetMonotonicTime(); now >= b.idleTime {
-		b.bytesPerSecond, b.isSlowStart, b.idleTime = initialUplinkBytesPerSecond, true, now+uplinkIdleTimeout
+		roundTrip, _ := b.config.Network.GetRoundTrip(client.id)
+		roundTrip = min(max(roundTrip, minStartRoundTrip), maxStartRoundTrip)
+		b.bytesPerSecond = chunkBytes / (roundTrip + transport.GetSlowStartTime(chunkBytes, roundTrip)).Seconds()
+		b.isSlowStart, b.idleTime = true, now+uplinkIdleTimeout
 	}
 	switch {
 	case isBackground:
@@ -77,10 +83,7 @@ func (b *uplinkBudget) requestTurn(isBackground, isSparse bool, serve func()) {
 func (b *uplinkBudget) finishTurn(byteCount int) {
 	b.payDebt()
 	b.debtBytes = max(b.debtBytes-float64(chunkBytes-byteCount), 0)
-	if b.grantTurns(); byteCount >= minRequestBytes && !b.isProbing {
-		b.isProbing = true
-		b.config.Loop.PostAfter(urgentControl.probeInterval, b.runProbes)
-	}
+	b.grantTurns()
 }
 
 func (b *uplinkBudget) getRate() float64 {
@@ -106,6 +109,10 @@ func (b *uplinkBudget) grantTurns() {
 	for b.payDebt(); b.hasWaitingTurns(); {
 		if delay := ratelimit.GetCost(b.debtBytes, b.getRate()); delay > uplinkBurst {
 			b.isLimited, b.cancelTimer = true, b.config.Loop.PostAfter(delay-uplinkBurst/2, b.grantTurns)
+			if !b.isProbing {
+				b.isProbing = true
+				b.config.Loop.Post(b.runProbes)
+			}
 			return
 		}
 		turns := &b.backgroundTurns
@@ -144,7 +151,7 @@ func (b *uplinkBudget) runProbes() {
 	b.probe.startProbe(control.maxQueueDelay, pause, func(isPrompt bool) {
 		factor, interval := control.decreaseFactor, control.probeInterval
 		if b.isSlowStart && isPrompt {
-			factor, interval = slowStartFactor, urgentControl.probeInterval
+			factor, interval = slowStartFactor, slowStartRoundTrips*min(max(b.config.Loop.GetMonotonicTime()-startTime, minStartRoundTrip), maxStartRoundTrip)
 		} else if b.isSlowStart {
 			factor, b.isSlowStart = 1.0/slowStartFactor, false
 		} else if isPrompt {

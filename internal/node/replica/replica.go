@@ -216,9 +216,6 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 	}
 	config.StageSnapshot, config.InstallSnapshot = r.stageSnapshot, r.installSnapshot
 	config.IsOnMachine, config.IsAtSite = r.Overlay.IsOnMachine, r.Overlay.IsAtSite
-	config.GetParent = func(height types.Height) transport.PeerID {
-		return r.Overlay.GetTopology().Parents[height%overlay.TreeCount]
-	}
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
 		r.postStep(func() { r.recordConfirm(height, certificate) })
 	}

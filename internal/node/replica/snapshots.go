@@ -19,6 +19,8 @@ const (
 	// maxSnapshotPause applies after a stall of the disk or the process.
 	maxSnapshotPause = 2 * time.Second
 
+	// snapshotOffsetCount is the number of heights in one Config.SnapshotInterval at which validators save regular snapshots.
+	snapshotOffsetCount = 40
 	// Restart snapshots divide Config.SnapshotInterval into restartSnapshotDivisor parts. One is saved only if the
 	// blocks since the last snapshot have minReplayBytes, and that snapshot is at most maxWriteAmplification times
 	// as large as they are. journal/restart-time.md has the measurements.
@@ -70,11 +72,13 @@ type snapshotSave struct {
 }
 
 // saveSnapshotIfDue saves the state after block in the background. The node key staggers the heights, so few
-// validators pay for a snapshot at once.
+// validators pay for a snapshot at once, but leaves each snapshot several holders.
 func (r *Replica) saveSnapshotIfDue(block *types.Block) {
 	r.snapshots.addBlock(block)
 	key, interval := r.config.NodeKey.GetPublicKey(), r.config.SnapshotInterval
-	if kind, isDue := r.snapshots.beginDueSnapshot((block.GetHeight()+types.Height(binary.BigEndian.Uint32(key[:])))%interval, interval); isDue {
+	offset := types.Height(binary.BigEndian.Uint32(key[:])) % interval
+	offset -= offset % max(interval/snapshotOffsetCount, 1)
+	if kind, isDue := r.snapshots.beginDueSnapshot((block.GetHeight()+offset)%interval, interval); isDue {
 		r.writeSnapshotChunks(&snapshotSave{kind: kind})
 	}
 }

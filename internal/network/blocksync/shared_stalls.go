@@ -1,0 +1,154 @@
+package blocksync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// A request can wait for a busy uplink, or for a member's own download, and a copy would only add to both. So a peer is charged
+// only for the time in which nothing arrives at all, one chunk at a time is requested twice, and a peer is left only if that copy comes first.
+const (
+	stallCheckInterval = 100 * time.Millisecond
+	// maxStallTime is what a holder may be charged in sum. Each further route adds as much, so the member next to a fault reacts first.
+	maxStallTime      = time.Second
+	maxHedgeDoublings = 4
+	// exclusionTime is how long a peer that was slower than a copy is not asked.
+	exclusionTime = 30 * time.Second
+	// A block fails after maxSharedDelay without a chunk. The few holders of a snapshot can all be faulty, so it fails once it is
+	// that far behind minSharedBytesPerSecond, if another is on offer. Each failure divides that rate by 4.
+	maxSharedDelay          = 5 * time.Second
+	minSharedBytesPerSecond = 2 << 20
+	maxSharedTimeoutCount   = 3
+)
+
+// stallMonitor is the state of the timeouts of a sharedDownloader.
+type stallMonitor struct {
+	isRunning, hasArrival bool
+	// delay is how far the arrivals are behind their lowest rate.
+	delay                        time.Duration
+	timeoutCount, hedgeDoublings int
+	hedge                        sharedHedge
+}
+
+// sharedHedge is the second request for a chunk. object is nil if there is none.
+type sharedHedge struct {
+	object  *sharedDownload
+	index   int
+	endTime time.Duration
+}
+
+func (s *sharedDownloader) startMonitor() {
+	if !s.monitor.isRunning {
+		s.monitor.isRunning, s.monitor.delay = true, 0
+		s.peers.refreshMachines()
+		s.config.Loop.PostAfter(stallCheckInterval, s.checkStalls)
+	}
+}
+
+// forgetStalls follows the end of a catch-up.
+func (s *sharedDownloader) forgetStalls() {
+	s.monitor.timeoutCount, s.monitor.hedgeDoublings, s.windowGrowth = 0, 0, 0
+	for _, entry := range s.peers.list {
+		entry.stallTime = 0
+	}
+}
+
+func (s *sharedDownloader) checkStalls() {
+	monitor := &s.monitor
+	frontIndex := slices.IndexFunc(s.objects, func(object *sharedDownload) bool { return !object.isComplete() })
+	if monitor.isRunning = frontIndex >= 0; !monitor.isRunning {
+		return
+	}
+	s.config.Loop.PostAfter(stallCheckInterval, s.checkStalls)
+	s.peers.refreshMachines()
+	for _, object := range s.objects[frontIndex:] {
+		if !object.isComplete() {
+			s.refreshMembers(object)
+		}
+	}
+	s.sendRequests()
+	front, hasArrival := s.objects[frontIndex], monitor.hasArrival
+	// A node that still has blocks to execute loses nothing by the wait.
+	if monitor.hasArrival = false; front.key.kind == sharedBlockObject && types.Height(front.key.index) > s.local.getTip()+1 {
+		return
+	}
+	if !hasArrival {
+		chargeStall(front)
+	}
+	if monitor.delay += stallCheckInterval; monitor.delay <= maxSharedDelay {
+		s.hedgeStalledChunk(front)
+		return
+	}
+	isExhausted := front.key.kind == sharedBlockObject || len(front.senders) == 0 || monitor.timeoutCount == maxSharedTimeoutCount
+	monitor.delay, monitor.timeoutCount = 0, min(monitor.timeoutCount+1, maxSharedTimeoutCount)
+	if isExhausted {
+		s.suspendSharing(unavailableSharingDelay)
+	}
+	if isExhausted || slices.ContainsFunc(s.peers.list, func(entry *peer) bool {
+		return entry.snapshotHeight > s.local.getTip() && !slices.Contains(front.holders, entry)
+	}) {
+		s.failDownload(front, errTimeout)
+	}
+}
+
+func chargeStall(object *sharedDownload) {
+	var charged []*peer
+	for _, chunk := range object.listPendingChunks() {
+		for _, request := range chunk.requests {
+			if !slices.Contains(charged, request.recipient) {
+				request.recipient.stallTime += stallCheckInterval
+				charged = append(charged, request.recipient)
+			}
+		}
+	}
+}
+
+func (s *sharedDownloader) hedgeStalledChunk(object *sharedDownload) {
+	monitor, now := &s.monitor, s.config.Loop.GetMonotonicTime()
+	if monitor.hedge.object == object && now < monitor.hedge.endTime {
+		return
+	}
+	maxTime := maxStallTime << monitor.hedgeDoublings
+	for offset, chunk := range object.listPendingChunks() {
+		if len(chunk.requests) == 0 || slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool {
+			return request.recipient.stallTime < maxTime*time.Duration(1+request.route)
+		}) {
+			continue
+		}
+		source := s.selectHolder(object, func(candidate *peer) bool {
+			return !slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool { return request.recipient == candidate })
+		}, nil)
+		if source != nil {
+			monitor.hedge = sharedHedge{object, object.firstMissingIndex + offset, now + maxTime}
+			s.sendRequest(object, monitor.hedge.index, sharedRequest{source, holderRoute})
+			return
+		}
+	}
+}
+
+// recordArrival precedes the removal of the requests for the chunk at index.
+func (s *sharedDownloader) recordArrival(object *sharedDownload, index int, sender *peer) {
+	monitor := &s.monitor
+	monitor.hasArrival, monitor.delay = true, max(monitor.delay-ratelimit.GetCost(chunkBytes, minSharedBytesPerSecond)<<(2*monitor.timeoutCount), 0)
+	if object.key.kind == sharedBlockObject {
+		monitor.delay = 0
+	}
+	requests := object.chunks[index].requests
+	if len(requests) == 1 {
+		return
+	}
+	if monitor.hedge.object == object && monitor.hedge.index == index {
+		monitor.hedge = sharedHedge{}
+	}
+	if requests[0].recipient == sender {
+		sender.stallTime, monitor.hedgeDoublings = 0, min(monitor.hedgeDoublings+1, maxHedgeDoublings)
+		return
+	}
+	for _, request := range requests[:slices.IndexFunc(requests, func(request sharedRequest) bool { return request.recipient == sender })] {
+		s.config.Logger.Debug("peer is too slow for shared downloads", "peer", request.recipient.id)
+		request.recipient.stallTime, request.recipient.exclusionEndTime = 0, s.config.Loop.GetMonotonicTime()+exclusionTime
+	}
+}

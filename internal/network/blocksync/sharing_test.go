@@ -1,0 +1,152 @@
+package blocksync
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
+)
+
+const (
+	// largeBlockRows make a block of two chunks.
+	largeBlockRows = 4500
+	missedHeights  = 7
+	// healthyCount validators have a machine each at site 0, and the others are at site 1.
+	healthyCount, returningCount, nodesPerMachine = 8, 6, 2
+)
+
+// siteCluster has a site whose validators return together.
+type siteCluster struct {
+	*testCluster
+	healthy, returning []*testNode
+	// siteBytes are the chunks that have entered site 1, and machineBytes those that have entered its machines.
+	siteBytes, machineBytes int
+	// rewrite, if set, changes or drops each chunk.
+	rewrite func(from int, chunk *chunkResponse) bool
+}
+
+func newSiteCluster(t *testing.T, accountCount int, uplinkBytesPerSecond int64) *siteCluster {
+	c, topology := &siteCluster{testCluster: newTestCluster(t, 1, healthyCount+returningCount, accountCount)}, simnet.NewRegionalTopology()
+	topology.UplinkBytesPerSecond, topology.PacketLossRate = uplinkBytesPerSecond, 0
+	c.network, c.rowCount = c.NewNetworkOn(topology), largeBlockRows
+	c.network.Intercept = func(sent *simnet.Message) bool {
+		chunk, isChunk := modelchain.Must(decodeMessage(slices.Clone(sent.Payload))).(*chunkResponse)
+		if !isChunk || len(chunk.data) == 0 || (chunk.downloadID&backgroundIDBit != 0) {
+			return true
+		}
+		if sent.From.Location.Site != sent.To.Location.Site {
+			c.siteBytes += len(chunk.data)
+		}
+		if sent.From.Location != sent.To.Location {
+			c.machineBytes += len(chunk.data)
+		}
+		isSent := c.rewrite == nil || c.rewrite(sent.From.Label, chunk)
+		sent.Payload = encodeMessage(chunk)
+		return isSent
+	}
+	for index := range healthyCount {
+		c.healthy = append(c.healthy, c.startLocatedNode(index, simnet.Location{Machine: index}))
+	}
+	return c
+}
+
+func (c *testCluster) startLocatedNode(index int, location simnet.Location) *testNode {
+	return c.startNode(index, func(config *Config) {
+		config.Network.(*simnet.Endpoint).Location = location
+		isWithin := func(maxRoundTrip time.Duration) func(transport.PeerID) bool {
+			return func(id transport.PeerID) bool {
+				roundTrip, isConnected := config.Network.GetRoundTrip(id)
+				return isConnected && roundTrip <= maxRoundTrip
+			}
+		}
+		config.IsOnMachine, config.IsAtSite = isWithin(100*time.Microsecond), isWithin(10*time.Millisecond)
+	})
+}
+
+func (c *siteCluster) startReturningNodes() {
+	for offset := range returningCount {
+		node := c.startLocatedNode(healthyCount+offset, simnet.Location{Site: 1, Machine: healthyCount + offset/nodesPerMachine})
+		node.ReportPeerTip(c.healthy[offset].config.Self, c.healthy[0].getTip())
+		c.returning = append(c.returning, node)
+	}
+}
+
+func (c *siteCluster) waitForTip(timeout time.Duration, nodes []*testNode) {
+	c.t.Helper()
+	c.waitUntil(timeout, "every returning node is at the tip", func() bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return !node.isAtTip() })
+	})
+}
+
+// requireOneCopy allows half a further copy of objectBytes, for the requests that precede the notices.
+func (c *siteCluster) requireOneCopy(objectBytes int) {
+	c.t.Helper()
+	if c.siteBytes > objectBytes*3/2 || c.machineBytes > returningCount/nodesPerMachine*objectBytes*3/2 {
+		c.t.Errorf("%d bytes entered the site and %d its machines, for objects of %d", c.siteBytes, c.machineBytes, objectBytes)
+	}
+}
+
+func TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 2, 1e9/8)
+	cluster.extendChain(missedHeights, cluster.healthy...)
+	cluster.startReturningNodes()
+	cluster.waitForTip(5*time.Second, cluster.returning)
+	cluster.requireOneCopy(missedHeights * len(cluster.history[0].Block.AppendTo(nil)))
+}
+
+// The snapshots are fewer than DefaultStateSyncLag heights ahead, but have fewer bytes than the blocks.
+func TestWipedValidatorsDownloadOneSnapshotOnceFromTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 50_000, 1e9/8)
+	cluster.extendChain(3*minSnapshotLag, cluster.healthy...)
+	for _, node := range cluster.healthy {
+		node.saveSnapshot()
+	}
+	cluster.extendChain(1, cluster.healthy...)
+	cluster.startReturningNodes()
+	cluster.waitForTip(5*time.Second, cluster.returning)
+	for _, node := range cluster.returning {
+		if node.installCount != 1 {
+			t.Fatalf("a node has installed %d snapshots, expected 1", node.installCount)
+		}
+	}
+	// Each node may have begun with initialCatchUpWindow blocks, and needs the last.
+	blockBytes := len(cluster.history[0].Block.AppendTo(nil))
+	cluster.requireOneCopy(int(cluster.healthy[0].server.getStatus().snapshotBytes) + (initialCatchUpWindow+returningCount)*blockBytes)
+}
+
+func TestFaultyMemberDelaysCatchUpForABoundedTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for name, rewrite := range map[string]func(*chunkResponse) bool{
+		"silent":   func(*chunkResponse) bool { return false },
+		"lying":    func(chunk *chunkResponse) bool { chunk.data[len(chunk.data)/2]++; return true },
+		"refusing": func(chunk *chunkResponse) bool { chunk.objectBytes, chunk.data = 0, nil; return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newSiteCluster(t, 2, 1e9/8)
+			cluster.extendChain(missedHeights, cluster.healthy...)
+			cluster.rewrite = func(from int, chunk *chunkResponse) bool { return from != healthyCount || rewrite(chunk) }
+			cluster.startReturningNodes()
+			cluster.waitForTip(7*time.Second, cluster.returning)
+		})
+	}
+}
+
+func TestMembersCatchUpFromHoldersOfTheLastRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 2, 1e9/8)
+	cluster.extendChain(missedHeights, cluster.healthy...)
+	cluster.rewriteMessages(func(_, to int, original message) message {
+		if request, isRequest := original.(*chunkRequest); isRequest && to < healthyCount && request.key.kind > archiveReportObject {
+			request.key = objectKey{kind: blockObject, index: 1 << 40}
+		}
+		return original
+	})
+	cluster.startReturningNodes()
+	cluster.waitForTip(5*time.Second, cluster.returning)
+}
