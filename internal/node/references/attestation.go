@@ -129,7 +129,7 @@ func (s *Service) FetchAttestations(ctx context.Context, firm types.FirmID, batc
 		refusingFirms: make([][]string, len(batches)),
 	}
 	count.rule = types.NewWitnessRule(count.validators, nil) // As in chain.State.CheckAttesters.
-	count.hasBypassedOwnFirm = batches[0].Kind == types.TransferBatch
+	count.isAttestation, count.hasBypassedOwnFirm = true, batches[0].Kind == types.TransferBatch
 	err := s.collectResponses(ctx, attestationRequestKind, (&attestationRequest{firm, batches}).appendTo(nil), &count.responders, count)
 	return count.verdict, err
 }

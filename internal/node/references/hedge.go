@@ -36,6 +36,8 @@ type wave struct {
 	// measured are the validators whose responses show the rate of the uplink: those at other sites, or all if there are none.
 	measured []*types.Validator
 	isRemote bool
+	// expected are the validators that were not silent at sendTime.
+	expected []*types.Validator
 	// The requests have left by transferEndTime. A validator then has delay.
 	sendTime, transferEndTime time.Time
 	delay                     time.Duration
@@ -43,7 +45,7 @@ type wave struct {
 }
 
 func (s *Service) sendWave(open *lookup, count *responders, validators []*types.Validator) *wave {
-	sent := &wave{validators: validators, sendTime: time.Now()}
+	sent := &wave{validators: validators, expected: slices.DeleteFunc(slices.Clone(validators), s.isSilent), sendTime: time.Now()}
 	sent.measured = slices.DeleteFunc(slices.Clone(validators), func(validator *types.Validator) bool {
 		roundTrip, _ := transport.RemoveQuorumDelay(s.config.Network).GetRoundTrip(validator.NodeKey)
 		return roundTrip < nearTolerance
@@ -96,6 +98,18 @@ func (w *wave) getTransferDuration() time.Duration { return w.transferEndTime.Su
 
 // getRemainingTime returns the time until the validators without a response are late.
 func (w *wave) getRemainingTime() time.Duration { return time.Until(w.transferEndTime.Add(w.delay)) }
+
+// awaitsOnlySilentPeers reports whether earlier lookups have found silent all the expected validators that owe sent a response. The
+// copies for a site that is cut off never leave, so the transfer time of each further lookup would otherwise include them.
+func (s *Service) awaitsOnlySilentPeers(open *lookup, sent *wave) bool {
+	s.mutex.Lock()
+	awaited := slices.DeleteFunc(slices.Clone(sent.expected), func(validator *types.Validator) bool {
+		_, isUnanswered := open.unansweredPeers[validator.NodeKey]
+		return !isUnanswered
+	})
+	s.mutex.Unlock()
+	return len(awaited) > 0 && len(open.responses) == 0 && !slices.ContainsFunc(awaited, func(validator *types.Validator) bool { return !s.isSilent(validator) })
+}
 
 // markSilent makes isSilent true for the validators of late that have not responded to any request since it left.
 func (s *Service) markSilent(late *wave) {

@@ -2,6 +2,7 @@ package references
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,5 +60,56 @@ func TestAnswersFromTheOwnSiteDoNotMakeRemoteWitnessesLate(t *testing.T) {
 			t.Errorf("%d requests and the error %v, expected at most %d and none", network.requestCount, err, witnessCount)
 		}
 		time.Sleep(transferTime)
+	})
+}
+
+func TestLookupsDoNotQueueBehindWitnessesThatAreCutOff(t *testing.T) {
+	const firmCount, lookupCount, ms = 12, 40, time.Millisecond
+	queries := make([]types.ReferenceQuery, 400)
+	for index := range queries {
+		queries[index].Reference = fmt.Sprintf("%060d", index)
+	}
+	// The nearest firms are cut off, and the others suffice.
+	scripts := map[types.FirmID]script{}
+	for firm := types.FirmID(1); firm < firmCount; firm++ {
+		if scripts[firm] = (script{kind: answerKind, delay: 60 * ms, roundTrip: 60 * ms}); firm <= 6 {
+			scripts[firm] = script{roundTrip: 40 * ms}
+		}
+	}
+	network := newScriptedNetworkOfFirms(firmCount, firmCount, scripts)
+	synctest.Test(t, func(t *testing.T) {
+		var lookups sync.WaitGroup
+		for index := range lookupCount {
+			lookups.Go(func() {
+				startTime := time.Now()
+				if _, err := network.service.FetchUses(t.Context(), 0, queries, 10); err != nil || time.Since(startTime) > 700*ms {
+					t.Errorf("lookup %d took %v with the error %v, expected at most 700ms", index, time.Since(startTime), err)
+				}
+			})
+			time.Sleep(20 * ms)
+		}
+		lookups.Wait()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestWitnessThatRespondsLateIsNotAskedAgain(t *testing.T) {
+	const firmCount, lag = 12, time.Second
+	scripts := map[types.FirmID]script{}
+	for firm := types.FirmID(1); firm < firmCount; firm++ {
+		if scripts[firm] = (script{kind: answerKind, delay: 40 * time.Millisecond, roundTrip: 40 * time.Millisecond}); firm <= 5 {
+			scripts[firm] = script{kind: answerKind, delay: lag}
+		}
+	}
+	network := newScriptedNetworkOfFirms(firmCount, firmCount, scripts)
+	synctest.Test(t, func(t *testing.T) {
+		network.service.startTime = time.Now()
+		for index := range 5 {
+			startTime := time.Now()
+			if _, err := network.service.FetchUses(t.Context(), 0, testQueries, 10); err != nil || (index > 0 && time.Since(startTime) >= hedgeDelay) {
+				t.Errorf("lookup %d took %v with the error %v, expected under %v", index, time.Since(startTime), err, hedgeDelay)
+			}
+			time.Sleep(lag + time.Millisecond)
+		}
 	})
 }

@@ -76,7 +76,7 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 	// The timeouts leave out the time that the requests take to leave, of which the waves before the latest had transferDuration.
 	latest, transferDuration := &wave{sendTime: open.startTime, transferEndTime: open.startTime}, time.Duration(0)
 	for minCount := 1; !answers.isDecided(); {
-		if len(tiers)+len(reserve) > 0 && (count.openCount == 0 || latest.getRemainingTime() <= 0) {
+		if len(tiers)+len(reserve) > 0 && (count.openCount == 0 || latest.getRemainingTime() <= 0 || s.awaitsOnlySilentPeers(open, latest)) {
 			var next []*types.Validator
 			if len(tiers) > 0 {
 				next, tiers = tiers[0], tiers[1:]
@@ -118,9 +118,9 @@ func (s *Service) openLookup(kind messageKind, body []byte, candidateCount int) 
 	open = &lookup{startTime: time.Now(), unansweredPeers: map[transport.PeerID]string{}, responses: make(chan response, candidateCount)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.nextID++
-	open.payload, s.lookups[s.nextID] = append(encodeHeader(kind, s.nextID), body...), open
-	return s.nextID, open
+	s.lastID = max(s.lastID+1, s.firstID+uint64(max(open.startTime.Sub(s.startTime), 0)))
+	open.payload, s.lookups[s.lastID] = append(encodeHeader(kind, s.lastID), body...), open
+	return s.lastID, open
 }
 
 func (s *Service) closeLookup(id uint64) {
@@ -138,6 +138,8 @@ type responders struct {
 	rule       *types.WitnessRule
 	// hasBypassedOwnFirm says that a client has sent this node transfers of ownFirm, probably because it cannot reach that firm's nodes.
 	hasBypassedOwnFirm bool
+	// isAttestation says that other firms decide without waiting for ownFirm.
+	isAttestation bool
 	// openCount requests have no response, and ownOpenCount of these went to ownFirm.
 	openCount, ownOpenCount int
 	answerCount             int

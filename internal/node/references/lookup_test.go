@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,7 @@ var (
 type scriptedNetwork struct {
 	service      *Service
 	scripts      map[transport.PeerID]script
+	mutex        sync.Mutex
 	requestCount int
 	// Every silencePeriod-th request gets no response, unless that is 0.
 	silencePeriod int
@@ -72,9 +74,11 @@ func (n *scriptedNetwork) IsConnected(peer transport.PeerID) bool {
 
 // Send delivers each response twice, which must not count twice.
 func (n *scriptedNetwork) Send(peer transport.PeerID, _ transport.Channel, payload []byte) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	n.requestCount++
 	received, peerScript := chaintest.Must(codec.Decode(payload[headerSize:], readRequest)), n.scripts[peer]
-	if peerScript == isSilent || (n.silencePeriod > 0 && n.requestCount%n.silencePeriod == 0) {
+	if peerScript.kind == isSilent.kind || (n.silencePeriod > 0 && n.requestCount%n.silencePeriod == 0) {
 		return
 	}
 	received.height = types.MaxExactInteger // A script may name a height that was not asked for.

@@ -38,12 +38,13 @@ type Service struct {
 	workers     sync.WaitGroup
 	lookupSlots *fairshare.Arbiter
 
-	mutex  sync.Mutex
-	nextID uint64
+	mutex sync.Mutex
+	// The id of a lookup is firstID plus its nanoseconds since startTime, so that the response to a closed one shows its delay.
+	firstID, lastID uint64
 	// lookups holds this node's open requests by id, and queues the requests of each requester.
 	lookups map[uint64]*lookup
 	queues  map[requester]map[queueKey]*peerQueue
-	// askTimes has, for each peer that has not responded since, when the first request to it has left at the latest.
+	// askTimes has, for each peer that has not responded in time since, when the first request to it has left at the latest.
 	askTimes map[transport.PeerID]time.Time
 	// responseTimes has when each validator last responded after it was asked.
 	responseTimes map[transport.PeerID]time.Time
@@ -55,7 +56,7 @@ func NewService(config Config) *Service {
 		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: newLookupSlots(),
 		getFollowerGroup: config.Local.State.GetFollowerGroup,
 		// A random first id keeps a late answer from matching a request that was made after a restart.
-		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{},
+		firstID: rand.Uint64() >> 1, lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{},
 		askTimes: map[transport.PeerID]time.Time{}, responseTimes: map[transport.PeerID]time.Time{},
 	}
 	s.lifetime, s.stopWorkers = context.WithCancel(context.Background())
@@ -91,13 +92,22 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 		}
 		return
 	}
+	peerDelay := s.getHedgeDelay(peer)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isAsked := s.askTimes[peer]; isAsked {
+	open := s.lookups[id]
+	_, isAsked := s.askTimes[peer]
+	_, hasResponded := s.responseTimes[peer]
+	// A validator that lags responds to every request, but only after others have replaced it.
+	if open == nil && id >= s.firstID && time.Since(s.startTime)-time.Duration(id-s.firstID) > peerDelay {
+		if isAsked || hasResponded {
+			s.askTimes[peer] = time.Now().Add(-peerDelay)
+		}
+	} else if isAsked {
 		delete(s.askTimes, peer)
 		s.responseTimes[peer] = time.Now()
 	}
-	if open := s.lookups[id]; open != nil {
+	if open != nil {
 		if firm, isAsked := open.unansweredPeers[peer]; isAsked {
 			delete(open.unansweredPeers, peer)
 			open.responses <- response{peer: peer, firm: firm, isAnswer: kind == answerKind, body: body}

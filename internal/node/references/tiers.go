@@ -24,7 +24,7 @@ const (
 )
 
 // listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own, unless one of those is silent or
-// all are in doubt; then its others, and the assigned nodes of enough other firms to decide. reserve has the remaining assigned
+// all are in doubt; then its others, or one of them for an attestation, and the assigned nodes of enough other firms to decide. reserve has the remaining assigned
 // nodes, and the other nodes, which may have kept an earlier assignment.
 func (s *Service) listTiers(count *responders) (tiers [][]*types.Validator, reserve []*types.Validator) {
 	directory, validators := count.directory, count.validators
@@ -63,8 +63,12 @@ func (s *Service) listTiers(count *responders) (tiers [][]*types.Validator, rese
 			reserve = append(reserve, validator)
 		}
 	}
+	var furtherOwn []*types.Validator
+	if count.isAttestation && len(own) > 1 && len(witnesses) > 0 { // Each copy of the batches loads a machine that may be slow.
+		own, furtherOwn = own[:1:1], own[1:]
+	}
 	tiers = slices.DeleteFunc([][]*types.Validator{first, append(own, witnesses...)}, func(tier []*types.Validator) bool { return len(tier) == 0 })
-	return tiers, slices.Concat(reserve, silent, unassigned)
+	return tiers, slices.Concat(reserve, furtherOwn, silent, unassigned)
 }
 
 // selectWitnesses returns candidates that meet rule, or all that are not silent if those do not. It minimizes the longest round trip,
@@ -114,7 +118,7 @@ func (s *Service) getHedgeDelay(peer transport.PeerID) time.Duration {
 	return max(hedgeDelay, roundTrip+answerTime)
 }
 
-// isSilent reports whether validator has left a request without a response for its hedge delay, and has sent none since.
+// isSilent reports whether validator has left a request without a response for its hedge delay, and has sent none in time since.
 func (s *Service) isSilent(validator *types.Validator) bool {
 	s.mutex.Lock()
 	askTime, isAsked := s.askTimes[validator.NodeKey]

@@ -114,3 +114,12 @@ func TestLargeSetIsAskedInSmallWaves(t *testing.T) {
 		t.Errorf("%d waves have %d validators, expected all %d in waves of at most %d", len(waves), askedCount, validatorCount, maxWaveSize)
 	}
 }
+
+func TestAttestationAsksOneValidatorOfASilentFirm(t *testing.T) {
+	network := newScriptedNetwork(5*testFirmCount, map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused})
+	count := network.service.newResponders(0)
+	count.isAttestation, count.hasBypassedOwnFirm = true, true
+	if tiers, reserve := network.service.listTiers(&count); len(tiers[0]) != 1+3 || len(tiers[0])+len(reserve) != 4*5 {
+		t.Errorf("the first tier has %d validators and the reserve %d, expected the firm's 1 and 3 witnesses, and all others", len(tiers[0]), len(reserve))
+	}
+}
