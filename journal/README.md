@@ -110,6 +110,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## CPU time and memory
 
 - [What a validator spends on a transfer](transfer-cost.md)
+- [Checking pooled bundles while the validators vote](lookahead.md)
 - [Batch signatures](signatures.md). Continued in [key-tables](key-tables.md)
 - [Ed25519 with a table for each registered key](key-tables.md)
 - [One BLS library, in Go](bls-library.md)

@@ -10,6 +10,8 @@ const (
 	SubmittedUnits = 6
 	// ReceivedUnits bounds the verified bundles of peers, and separately the unverified ones that are outside the pool.
 	ReceivedUnits = 3
+	// LookaheadUnits bounds the pooled bundles that wait for their checks, or for their slice. Most of their bytes are the pool's.
+	LookaheadUnits = 2
 	// ForwardPassesPerUnit passes of an entry node, which take 0.64 s, forward one unit.
 	ForwardPassesPerUnit = 128
 

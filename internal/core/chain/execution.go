@@ -114,9 +114,10 @@ type PreparedSlice struct {
 	preparation *ledger.Preparation
 }
 
-// PrepareSlice prepares slice for the block of view. Unlike AddSlice, its calls run in parallel.
-func PrepareSlice(view *schedule.View, slice *types.Slice) *PreparedSlice {
-	return &PreparedSlice{slice: slice, preparation: ledger.Prepare(view.Protocol, slice.Batches)}
+// PrepareSlice prepares slice for the block of view. Unlike AddSlice, its calls run in parallel. prepared is as for
+// ledger.JoinPreparations.
+func PrepareSlice(view *schedule.View, slice *types.Slice, prepared ...ledger.PreparedBundle) *PreparedSlice {
+	return &PreparedSlice{slice: slice, preparation: ledger.JoinPreparations(view.Protocol, slice, prepared)}
 }
 
 // AddSlice executes the next slice. It checks no signature. After an error nothing has changed.

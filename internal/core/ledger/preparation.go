@@ -15,7 +15,7 @@ type Preparation struct {
 	protocol types.ProtocolVersion
 	batches  []*types.Batch
 	rows     preparedRows
-	// hasher holds rows.leaves, and hashes is scratch space.
+	// hasher and hashes are scratch space.
 	hasher types.OutcomeHasher
 	hashes []types.Hash
 }
@@ -42,6 +42,10 @@ func takePrefix[T any](elements *[]T, count int) (prefix []T) {
 	return prefix
 }
 
+func (r *preparedRows) padExtendedKeys() {
+	r.extendedKeys = append(r.extendedKeys, make([]windowKey, len(r.keys)-len(r.extendedKeys))...)
+}
+
 // findExtendedKey returns the key of the extended spelling of row, or nil.
 func (r *preparedRows) findExtendedKey(row int) *windowKey {
 	if len(r.extendedKeys) == 0 || r.extendedKeys[row] == (windowKey{}) {
@@ -55,25 +59,36 @@ var idlePreparations = sync.Pool{New: func() any { return new(Preparation) }}
 // Prepare returns the preparation of batches for a block of protocol. One call of Execution.ExecutePrepared consumes it.
 func Prepare(protocol types.ProtocolVersion, batches []*types.Batch) *Preparation {
 	p := prepareKeys(protocol, batches)
-	if protocol >= types.Protocol4 {
-		p.hashSettledLeaves()
+	if protocol < types.Protocol4 {
+		return p
+	}
+	p.rows.salts, p.rows.leaves = slices.Grow(p.rows.salts, len(p.rows.keys)*saltSize), slices.Grow(p.rows.leaves, len(p.rows.keys))
+	for len(batches) > 0 {
+		batchCount, _ := measureRun(batches)
+		p.hashSettledLeaves(takePrefix(&batches, batchCount))
 	}
 	return p
 }
 
 // prepareKeys is Prepare without salts and leaves.
 func prepareKeys(protocol types.ProtocolVersion, batches []*types.Batch) *Preparation {
-	p := idlePreparations.Get().(*Preparation)
-	p.protocol, p.batches = protocol, batches
-	p.rows = preparedRows{keys: p.rows.keys[:0], extendedKeys: p.rows.extendedKeys[:0], salts: p.rows.salts[:0]}
+	p := acquirePreparation(protocol, batches)
 	for len(batches) > 0 {
 		batchCount, rowCount := measureRun(batches)
 		p.addKeys(batches[:batchCount], rowCount)
 		batches = batches[batchCount:]
 	}
-	if count := len(p.rows.extendedKeys); count > 0 {
-		p.rows.extendedKeys = append(p.rows.extendedKeys, make([]windowKey, len(p.rows.keys)-count)...)
+	if len(p.rows.extendedKeys) > 0 {
+		p.rows.padExtendedKeys()
 	}
+	return p
+}
+
+// acquirePreparation returns one without rows.
+func acquirePreparation(protocol types.ProtocolVersion, batches []*types.Batch) *Preparation {
+	p := idlePreparations.Get().(*Preparation)
+	p.protocol, p.batches = protocol, batches
+	p.rows = preparedRows{keys: p.rows.keys[:0], extendedKeys: p.rows.extendedKeys[:0], salts: p.rows.salts[:0], leaves: p.rows.leaves[:0]}
 	return p
 }
 
@@ -125,26 +140,29 @@ func (p *Preparation) addKey(key *windowKey, batch *types.Batch, row int) {
 	}
 	if !batch.HasOnlyPlainRows() {
 		if extendedKey := findExtendedKey(p.protocol, firm, query); extendedKey != nil {
-			rows.extendedKeys = append(append(rows.extendedKeys, make([]windowKey, len(rows.keys)-len(rows.extendedKeys))...), *extendedKey)
+			rows.padExtendedKeys()
+			rows.extendedKeys = append(rows.extendedKeys, *extendedKey)
 		}
 	}
 	rows.keys = append(rows.keys, *key)
 }
 
-func (p *Preparation) hashSettledLeaves() {
-	for _, batch := range p.batches {
+// hashSettledLeaves appends the salts and the leaves of the rows of batches.
+func (p *Preparation) hashSettledLeaves(batches []*types.Batch) {
+	for _, batch := range batches {
 		p.hasher.AddRowSaltSeed(batch)
 	}
 	p.hashes = append(p.hashes[:0], p.hasher.Finish()...)
-	for index, batch := range p.batches {
+	for index, batch := range batches {
 		p.hasher.AddSalts(types.RowSaltSeed(p.hashes[index]), 0, len(batch.Transfers))
 	}
+	first := len(p.rows.salts)
 	p.rows.salts = appendSalts(p.rows.salts, p.hasher.Finish())
-	salts := p.rows.salts
-	for _, batch := range p.batches {
+	salts := p.rows.salts[first:]
+	for _, batch := range batches {
 		if batch.Kind != types.ActionBatch {
 			p.hasher.AddRows(batch, nil, takePrefix(&salts, len(batch.Transfers)*saltSize))
 		}
 	}
-	p.rows.leaves = p.hasher.Finish()
+	p.rows.leaves = append(p.rows.leaves, p.hasher.Finish()...)
 }

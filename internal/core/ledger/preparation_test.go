@@ -47,6 +47,36 @@ func TestPreparedKeysEqualThoseOfSingleRows(t *testing.T) {
 	}
 }
 
+func TestJoinedPreparationsEqualThatOfTheSlice(t *testing.T) {
+	for seed := range uint64(60) {
+		random, results, slice := rand.New(rand.NewPCG(seed, 3)), newResults(saltKey{}, new(types.Context)), new(types.Slice)
+		for range 24 {
+			appendRandomBatch(t, results, random)
+		}
+		for _, batch := range results.batches {
+			if len(batch.Transfers) > 0 && random.IntN(1<<(seed%6)) == 0 {
+				batch.Transfers[random.IntN(len(batch.Transfers))].Reference = "Łódź"
+			}
+			slice.Batches = append(slice.Batches, decodeUnsigned(t, batch.BatchBody))
+		}
+		for batches := range slices.Chunk(slice.Batches, 2) {
+			slice.Bundles = append(slice.Bundles, &types.Bundle{Batches: batches})
+		}
+		var prepared []PreparedBundle
+		for bundles := range slices.Chunk(slice.Bundles, 3) {
+			prepared = append(prepared, PrepareBundles([]types.ProtocolVersion{types.Protocol5, types.Protocol5, types.Protocol1}[random.IntN(3)], bundles)...)
+			if random.IntN(3) == 0 {
+				prepared[len(prepared)-2] = PreparedBundle{}
+			}
+		}
+		actual, expected := JoinPreparations(types.Protocol5, slice, prepared).rows, Prepare(types.Protocol5, slice.Batches).rows
+		if !slices.Equal(actual.keys, expected.keys) || !slices.Equal(actual.extendedKeys, expected.extendedKeys) ||
+			!slices.Equal(actual.salts, expected.salts) || !slices.Equal(actual.leaves, expected.leaves) {
+			t.Fatalf("seed %d: the joined rows differ from those of Prepare", seed)
+		}
+	}
+}
+
 // getDocumentedLeaf hashes one outcome of protocol 4 with the salt that docs/formats.md or its index defines.
 func getDocumentedLeaf(results *Results, index int) types.Hash {
 	outcome := results.GetOutcome(index)

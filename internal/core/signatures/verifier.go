@@ -10,26 +10,35 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The table grows with use to maxSlotCount slots, which take 8 MB.
+// A table grows with use to maxSlotCount slots, which take 8 MB.
 const minSlotCount, maxSlotCount = 1 << 10, 1 << 18
 
-// Verifier remembers most of the recent valid batches of one chain. It is thread-safe.
+// digestTable is a direct-mapped set of recent digests. Unlike a map's, its cache misses overlap. It is thread-safe.
+type digestTable struct {
+	mutex sync.Mutex
+	// The length of slots is a power of two.
+	slots        []types.Hash
+	checkedCount uint64
+}
+
+// Verifier remembers most of the recent valid batches and bundles of one chain. It is thread-safe.
 type Verifier struct {
 	chainID types.Hash
-
-	mutex sync.Mutex
-	// slots is a direct-mapped table of digests, whose length is a power of two. Unlike a map's, its cache misses overlap.
-	slots         []types.Hash
-	verifiedCount uint64
+	// digestTable has the batches, and the own signatures of bundles.
+	digestTable
+	// wholeBundles has the bundles all of whose signatures are valid. The far more numerous batches cannot displace them.
+	wholeBundles digestTable
 }
 
 // NewVerifier returns a Verifier for the chain with chainID.
 func NewVerifier(chainID types.Hash) *Verifier {
-	return &Verifier{chainID: chainID, slots: make([]types.Hash, minSlotCount)}
+	v := &Verifier{chainID: chainID}
+	v.slots, v.wholeBundles.slots = make([]types.Hash, minSlotCount), make([]types.Hash, minSlotCount)
+	return v
 }
 
-func (v *Verifier) getSlot(digest *types.Hash) *types.Hash {
-	return &v.slots[int(binary.LittleEndian.Uint32(digest[:]))&(len(v.slots)-1)]
+func (t *digestTable) getSlot(digest *types.Hash) *types.Hash {
+	return &t.slots[int(binary.LittleEndian.Uint32(digest[:]))&(len(t.slots)-1)]
 }
 
 // itemList is the scratch space of one call. digests and owners have an element for each of items.
@@ -60,18 +69,24 @@ func (v *Verifier) VerifyBatches(batches []*types.Batch) (invalidIndexes []int) 
 // VerifyBundles checks the signatures of the entry nodes, the attesters and the batches together. It returns the ascending
 // indexes of the bundles with an invalid one.
 func (v *Verifier) VerifyBundles(bundles []*types.Bundle) (invalidIndexes []int) {
-	list := idleItemLists.Get().(*itemList)
+	digests := make([]types.Hash, len(bundles))
 	for index, bundle := range bundles {
-		if !bundle.IsLegacy() {
-			list.items, list.digests, list.owners = append(list.items, bundle), append(list.digests, bundle.GetDigest()), append(list.owners, index)
+		digests[index] = bundle.GetDigest()
+	}
+	list, unknownIndexes := idleItemLists.Get().(*itemList), v.wholeBundles.findUnknown(digests)
+	for _, index := range unknownIndexes {
+		if !bundles[index].IsLegacy() {
+			list.items, list.digests, list.owners = append(list.items, bundles[index]), append(list.digests, digests[index]), append(list.owners, index)
 		}
 	}
-	for index, bundle := range bundles {
-		for _, batch := range bundle.Batches {
+	for _, index := range unknownIndexes {
+		for _, batch := range bundles[index].Batches {
 			list.addBatch(batch, index)
 		}
 	}
-	return v.verifyList(list)
+	invalidIndexes = v.verifyList(list)
+	v.wholeBundles.addValid(digests, unknownIndexes, invalidIndexes)
+	return invalidIndexes
 }
 
 // verifyList returns the ascending owners of the invalid items, and releases list. Its batches are its last items.
@@ -104,15 +119,15 @@ func (v *Verifier) verifyItems(items []types.Signed, digests []types.Hash) (inva
 func (v *Verifier) GetVerifiedCount() uint64 {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.verifiedCount
+	return v.checkedCount
 }
 
-func (v *Verifier) findUnknown(digests []types.Hash) (unknownIndexes []int) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+func (t *digestTable) findUnknown(digests []types.Hash) (unknownIndexes []int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	unknownIndexes = make([]int, 0, len(digests))
 	for index := range digests {
-		if *v.getSlot(&digests[index]) != digests[index] {
+		if *t.getSlot(&digests[index]) != digests[index] {
 			unknownIndexes = append(unknownIndexes, index)
 		}
 	}
@@ -120,18 +135,18 @@ func (v *Verifier) findUnknown(digests []types.Hash) (unknownIndexes []int) {
 }
 
 // addValid stores the digests at checkedIndexes, except those at invalidIndexes. Both are ascending.
-func (v *Verifier) addValid(digests []types.Hash, checkedIndexes, invalidIndexes []int) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.verifiedCount += uint64(len(checkedIndexes))
-	for len(v.slots) < maxSlotCount && 8*v.verifiedCount > uint64(len(v.slots)) {
-		v.slots = slices.Concat(v.slots, v.slots) // One of a digest's two copies is in its new slot.
+func (t *digestTable) addValid(digests []types.Hash, checkedIndexes, invalidIndexes []int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.checkedCount += uint64(len(checkedIndexes))
+	for len(t.slots) < maxSlotCount && 8*t.checkedCount > uint64(len(t.slots)) {
+		t.slots = slices.Concat(t.slots, t.slots) // One of a digest's two copies is in its new slot.
 	}
 	for _, index := range checkedIndexes {
 		if len(invalidIndexes) > 0 && invalidIndexes[0] == index {
 			invalidIndexes = invalidIndexes[1:]
 			continue
 		}
-		*v.getSlot(&digests[index]) = digests[index]
+		*t.getSlot(&digests[index]) = digests[index]
 	}
 }

@@ -42,6 +42,18 @@ func TestValidBatchIsVerifiedOnceAndItsForgedCopyEveryTime(t *testing.T) {
 	}
 }
 
+func TestValidBundleIsRememberedAfterItsBatchesAreDisplaced(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol4})
+	verifier, view, batch := NewVerifier(fixture.ChainID), fixture.NewState().GetView(), signBatch(fixture, 1)
+	bundles := []*types.Bundle{chaintest.NewBundle(view, batch), chaintest.NewBundle(view, signBatch(fixture, 2), forgeBatch(signBatch(fixture, 3)))}
+	for call, expectedCount := range []uint64{5, 8} {
+		if invalidIndexes := verifier.VerifyBundles(bundles); !slices.Equal(invalidIndexes, []int{1}) || verifier.GetVerifiedCount() != expectedCount {
+			t.Errorf("call %d: invalid indexes are %v after %d checks, expected [1] after %d", call, invalidIndexes, verifier.GetVerifiedCount(), expectedCount)
+		}
+		clear(verifier.slots)
+	}
+}
+
 func TestTableGrowsToItsLimitAndKeepsMostOfABlock(t *testing.T) {
 	const callCount, callSize = 70, 500
 	verifier, random, digests := NewVerifier(types.Hash{}), rand.NewChaCha8([32]byte{}), make([]types.Hash, callCount*callSize)

@@ -3,6 +3,7 @@
 package assembly
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,13 +34,15 @@ type EvidenceSource interface {
 
 // Config holds an assembler's dependencies. The callbacks run on Loop.
 type Config struct {
-	Loop      eventloop.Loop
-	State     *chain.State
-	Store     *store.Store
-	Broadcast *broadcast.Service
-	Mempool   *mempool.Mempool
-	Evidence  EvidenceSource
-	Machine   limits.Machine
+	Loop eventloop.Loop
+	// LookaheadLoop starts the checks of pooled bundles. The default is Loop.
+	LookaheadLoop eventloop.Loop
+	State         *chain.State
+	Store         *store.Store
+	Broadcast     *broadcast.Service
+	Mempool       *mempool.Mempool
+	Evidence      EvidenceSource
+	Machine       limits.Machine
 	// VerifyBundles is signatures.Verifier.VerifyBundles.
 	VerifyBundles func([]*types.Bundle) (invalidIndexes []int)
 	// OnChecking is told when the assembler starts and stops having slices to verify or execute.
@@ -52,8 +55,9 @@ type Config struct {
 
 // Assembler works on one height at a time. Its methods are thread-safe: they post to the loop.
 type Assembler struct {
-	config Config
-	work   *heightWork
+	config    Config
+	work      *heightWork
+	lookahead *lookahead
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount   int
 	isChecking bool
@@ -80,7 +84,14 @@ type heightWork struct {
 }
 
 // New returns an assembler that needs SetView before any other call.
-func New(config Config) *Assembler { return &Assembler{config: config} }
+func New(config Config) *Assembler {
+	a := &Assembler{config: config}
+	a.lookahead = &lookahead{
+		config: &a.config, loop: cmp.Or(config.LookaheadLoop, config.Loop),
+		entries: map[types.Hash]*lookaheadEntry{}, mutedUntil: map[transport.PeerID]time.Duration{},
+	}
+	return a
+}
 
 // SetView moves to the height of view.
 func (a *Assembler) SetView(view *schedule.View) {

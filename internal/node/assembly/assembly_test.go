@@ -50,7 +50,9 @@ type harness struct {
 	results   []*chain.Result
 }
 
-func newHarness() *harness {
+func newHarness() *harness { return newConfiguredHarness(func(*assembly.Config) {}) }
+
+func newConfiguredHarness(configure func(*assembly.Config)) *harness {
 	h := &harness{fixture: chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol4}), scheduler: simnet.NewScheduler(1)}
 	state := h.fixture.NewState()
 	h.view, h.process = state.GetView(), h.scheduler.NewProcess()
@@ -66,13 +68,15 @@ func newHarness() *harness {
 		Overlay: trees, Broadcast: service,
 		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBundles: h.verifier.VerifyBundles, Ledger: testLedger{state}, View: h.view,
 	})
-	h.assembler = assembly.New(assembly.Config{
+	config := assembly.Config{
 		Loop: h.process.NewLoop(), State: state, Store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1})),
 		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{}, VerifyBundles: h.verifier.VerifyBundles,
 		OnChecking: func(bool) {},
 		OnChecked:  func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
 		OnExecuted: func(result *chain.Result) { h.results = append(h.results, result) },
-	})
+	}
+	configure(&config)
+	h.assembler = assembly.New(config)
 	trees.SetView(h.view)
 	service.SetView(h.view)
 	h.assembler.SetView(h.view)

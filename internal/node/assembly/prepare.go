@@ -3,8 +3,11 @@ package assembly
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -63,12 +66,30 @@ func (a *Assembler) setChecking(isChecking bool) {
 	}
 }
 
+// takeEarlyChecks returns nothing, or the result of the lookahead for each bundle of entry, whose decoding then reuses them.
+func (a *Assembler) takeEarlyChecks(entry *part) []earlyCheck {
+	if entry.slice != nil && len(entry.slice.Bundles) > 0 && !entry.slice.Bundles[0].IsLegacy() {
+		entry.bundles = types.ListEncodedBundles(entry.slice.Bundles)
+	}
+	checks := a.lookahead.takeChecks(entry.bundles)
+	entry.bundles = slices.Clone(entry.bundles) // The broadcast service shares them.
+	var duration time.Duration
+	for index := range checks {
+		if duration += checks[index].duration; checks[index].bundle != nil {
+			entry.bundles[index] = checks[index].bundle.GetEncoded()
+		}
+	}
+	a.config.Mempool.HandleEarlyChecks(duration)
+	return checks
+}
+
 func (a *Assembler) decodeSlices(view *schedule.View, entries []*part) {
 	for _, entry := range entries {
+		checks := a.takeEarlyChecks(entry)
 		if entry.slice == nil {
 			entry.slice, entry.err = types.DecodeHashedSlice(entry.data, entry.hash, entry.bundles)
-			entry.bundles = nil
 		}
+		entry.bundles = nil
 		for index := 0; entry.err == nil && index < len(entry.slice.Bundles); index++ {
 			bundle := entry.slice.Bundles[index]
 			entry.err = cmp.Or(a.config.State.CheckAttesters(bundle), a.config.State.CheckSigners(bundle))
@@ -76,7 +97,11 @@ func (a *Assembler) decodeSlices(view *schedule.View, entries []*part) {
 		if entry.err == nil {
 			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
 			_ = a.config.Store.AppendSlice(view.GetHeight(), entry.slice)
-			entry.prepared = chain.PrepareSlice(view, entry.slice)
+			prepared := make([]ledger.PreparedBundle, len(checks))
+			for index := range checks {
+				prepared[index] = checks[index].prepared
+			}
+			entry.prepared = chain.PrepareSlice(view, entry.slice, prepared...)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -28,6 +29,17 @@ func (r *Replica) buildDataPath() {
 		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self, Machine: r.config.Machine,
 		Ledger: mempoolLedger{r.State, r.config.ignoresAttestations}, View: r.view, VerifyBundles: r.Signatures.VerifyBundles, OnOmission: r.ReportOmission,
 	})
+}
+
+// poolListener is the mempool as the broadcast.Listener, and also shows the pooled bundles to the assembler.
+type poolListener struct {
+	*mempool.Mempool
+	assembler *assembly.Assembler
+}
+
+func (l poolListener) HandlePooledBundles(source transport.PeerID, tree overlay.Tree, bundles []broadcast.Bundle) {
+	l.Mempool.HandlePooledBundles(source, tree, bundles)
+	l.assembler.HandlePooledBundles(source, bundles)
 }
 
 // mempoolLedger implements mempool.Ledger.

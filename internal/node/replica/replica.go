@@ -187,7 +187,9 @@ func (r *Replica) buildServices() (err error) {
 	r.assembler = assembly.New(assembly.Config{
 		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence, Machine: r.config.Machine,
 		VerifyBundles: r.Signatures.VerifyBundles, OnChecking: r.ReportChecking, OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
+		LookaheadLoop: r.config.NewLoop(),
 	})
+	r.Broadcast.SetListener(poolListener{r.Mempool, r.assembler})
 	r.builder = assembly.NewBuilder(r.config.NewLoop(), r.assembler, r.config.SliceInterval, r.handleBuilt)
 	r.Syncer = r.newSyncer()
 	return nil

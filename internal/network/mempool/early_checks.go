@@ -1,0 +1,19 @@
+package mempool
+
+import "time"
+
+// IsChecking reports whether this node is checking any slice, or any bundle of the mempool.
+func (m *Mempool) IsChecking() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.meter.activeCount > 0
+}
+
+// HandleEarlyChecks reports that bundles of a slice were checked for duration before it arrived. The budget counts that time,
+// because a full block would not leave it idle.
+func (m *Mempool) HandleEarlyChecks(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.meter.busyTime += duration
+	m.meter.jobTime += duration
+}

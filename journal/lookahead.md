@@ -1,0 +1,18 @@
+# Checking pooled bundles while the validators vote
+
+**Problem.** At saturation a validator checked a block's slices, and then idled for 300 to 400 ms while the votes and the next proposer's first cut travelled.
+The next block's bundles were already in its pool. With a signature for each row, decoding, verifying and preparing them is half of its time.
+
+**Design.** Those three steps depend on no state. `assembly.lookahead` runs them for pooled bundles, oldest first, in one job of 64 to 128 KiB at a time, and only while no slice
+and no mempool job is being checked. A slice takes the results by the bundles' digests, and computes the rest. It waits for a job that has one of its bundles, so nothing is verified twice.
+It still checks attesters and signers under its own height, and asks the signature cache, so no verdict depends on the lookahead.
+
+| Risk | Rule |
+|---|---|
+| Slices look cheap under a light load, and the first full block overshoots | The budget counts a bundle's early time when a slice takes it |
+| Bundles that no block takes lower the budget, or fill the memory | Their time never counts. Results are bounded by half a second of work, and expire after 3 s |
+| A relay sends forged bundles, or the node lags | One refused or far-ahead bundle mutes its source for 1 s |
+| A batch is displaced from the signature cache before its slice: by counting, 16% after a second at 45,000 a second | A second table remembers whole bundles |
+
+**Not built.** Letting every mempool verify its pool, as a proposer's does: its maps cost about 1 µs a batch, and it neither prepares nor passes on what it decodes.
+[Streaming the next block during the votes](saturation-scheduling.md#streaming-during-the-votes) changes the protocol, and needs a prediction of the proposer.
