@@ -41,6 +41,8 @@ type delivery struct {
 	lateChecks   chan lateCheck
 	// previousNodes holds each node whose attempt has failed once, the latest last.
 	previousNodes []*node
+	// holdingNode, if set, has ended a request that outlasted a stall of the chain. It still has the batches, so a resend to it adds no copy.
+	holdingNode *node
 	// stallCount makes each further attempt wait longer for an answer, so that resends do not feed an overload.
 	// overdueCount of the stalls were blocks without the batches, and do the same for the wait in blocks.
 	stallCount, overdueCount int
@@ -122,7 +124,10 @@ func (d *delivery) sendDueBatches(ctx context.Context) {
 			return
 		}
 		needsIndex := slices.ContainsFunc(due, isUnchecked)
-		entryNode := d.selectOwnNode(d.firm, d.previousNodes, needsIndex)
+		entryNode := d.holdingNode
+		if entryNode == nil || !entryNode.isHealthy() || (needsIndex && !entryNode.isOwnedBy(d.firm.Firm)) {
+			entryNode = d.selectOwnNode(d.firm, d.previousNodes, needsIndex)
+		}
 		if entryNode == nil && needsIndex {
 			unchecked := slices.DeleteFunc(slices.Clone(due), func(batch *outgoingBatch) bool { return !isUnchecked(batch) })
 			due = slices.DeleteFunc(due, isUnchecked)
@@ -260,7 +265,9 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	}
 	// A node whose window is full keeps the batch while it proves its progress. Another one would add to the firm's backlog.
 	isBusy := code == zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED && d.stalls.isDelivering(a.node, d.chain.getHeight())
-	if !isBusy || (!a.isAtOwnNode && time.Since(d.signingTime) > maxQueueFactor*d.stalls.getReceiptTimeout()) {
+	if d.holdingNode = nil; code == zuvarov1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && (d.stalls.isStalled.Load() || d.stalls.hasMetChainStall(a)) {
+		d.holdingNode = a.node
+	} else if !isBusy || (!a.isAtOwnNode && time.Since(d.signingTime) > maxQueueFactor*d.stalls.getReceiptTimeout()) {
 		d.recordLatestNode(a.node)
 	}
 	if isPermanent(err) || errors.Is(err, ErrUnauthorized) {
@@ -424,6 +431,7 @@ func (d *delivery) abandonAttempt(a *attempt) {
 	}
 	a.upload.releaseBytes()
 	d.recordLatestNode(a.node)
+	d.holdingNode = nil
 	d.stallCount++
 	for _, batch := range a.batches {
 		if batch.attempt == a {

@@ -49,3 +49,6 @@ func (c *Client) ExpectMisses(name string) {
 
 // AddEntry is addEntry.
 func (l *StatementLine) AddEntry() { l.addEntry() }
+
+// HasSeenChainStall reports whether the client has ever found the chain stalled.
+func (c *Client) HasSeenChainStall() bool { return !c.stalls.chainStallTime.getTime().IsZero() }

@@ -178,3 +178,20 @@ func TestRowsSettleOnceWhileTheOwnNodeIsBlocksBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatOutlastAStallOfTheChainReturnToTheirNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	c := f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Minute})
+	f.update(func() { f.isStalled = true })
+	results := f.submitEach(c, newRows(0, "row-", 1))
+	f.waitUntil(func() bool { return f.getSubmissionCount() > 0 && c.HasSeenChainStall() })
+	f.setFaults(nodeFaults{submitTimeout: 3 * time.Second / 10})
+	f.waitUntil(func() bool { return f.getSubmissionCount() >= 3 })
+	if count := f.nodes[0].submissionCount.Load(); count < 3 {
+		t.Errorf("the own node got %d of the first 3 submissions, expected all", count)
+	}
+	f.update(func() { f.isStalled = false })
+	f.flush(c)
+	f.requireStatus(client.StatusSettled, results...)
+}

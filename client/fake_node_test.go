@@ -29,6 +29,8 @@ type nodeFaults struct {
 	isPaused bool
 	// roundTrip delays every request.
 	roundTrip time.Duration
+	// submitTimeout, if set, ends each submission with outcome_unknown.
+	submitTimeout time.Duration
 	// lagHeights keeps the node that many blocks behind the chain.
 	lagHeights int
 	// frozenHeight, if set, cuts the node off at that height.
@@ -263,7 +265,10 @@ func (n *fakeNode) sendResults(ctx context.Context, response *zuvarov1.SubmitBat
 	stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse],
 ) error {
 	err := stream.Send(response)
-	for ; err == nil && len(pending) > 0 && ctx.Err() == nil; time.Sleep(fakeBlockInterval / 4) {
+	for startTime := time.Now(); err == nil && len(pending) > 0 && ctx.Err() == nil; time.Sleep(fakeBlockInterval / 4) {
+		if timeout := n.faults.Load().submitTimeout; timeout > 0 && time.Since(startTime) > timeout {
+			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+		}
 		if faults := n.faults.Load(); !faults.isPaused && !faults.hidesReceipts {
 			if response = n.takeResults(pending); len(response.GetResults()) > 0 {
 				err = stream.Send(response)

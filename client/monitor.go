@@ -60,6 +60,7 @@ func (c *Client) monitorNodes() {
 				c.tasks.Go(func() { _ = c.compareLatestBlock(c.lifetime, witness) }) // A fork stops the client; other errors prove nothing.
 			}
 		case <-probeTicker.C:
+			c.stalls.observeChain(c.chain.getHeight(), c.pendingRowCount.Load() > 0)
 			if tickCount++; c.pendingRowCount.Load() > 0 {
 				c.startProbes(probes, answers, tickCount)
 				c.witnesses.renewSurvey()

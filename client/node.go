@@ -51,7 +51,7 @@ type node struct {
 	hasAnsweredSurvey atomic.Bool
 	// openRequestCount submissions and reference checks are open at the node.
 	openRequestCount atomic.Int64
-	// needsProbe says that the node is down only because another node of its operator is silent.
+	// needsProbe says that another node is silent, with which this one may have failed.
 	needsProbe atomic.Bool
 	// roundTrip is in nanoseconds.
 	roundTrip atomic.Int64

@@ -14,6 +14,8 @@ const (
 	standbyNodeCount = 2
 	// maxHedgeDelay bounds the adaptive hedge delay.
 	maxHedgeDelay = 2 * time.Second
+	// minSweepInterval bounds the probes that false alarms cause.
+	minSweepInterval = time.Second
 )
 
 // nodePool orders the endpoints by preference and health.
@@ -35,6 +37,8 @@ type nodePool struct {
 	silenceMutex sync.Mutex
 	// nextSilence, unless it is nil, is closed when a healthy node is found silent.
 	nextSilence chan struct{}
+	// sweepTime is that of the latest probeEveryOperator.
+	sweepTime time.Time
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {
@@ -121,9 +125,24 @@ func (p *nodePool) markSilent(n *node) {
 	}
 	p.silenceMutex.Lock()
 	defer p.silenceMutex.Unlock()
+	if time.Since(p.sweepTime) >= minSweepInterval {
+		p.sweepTime = time.Now()
+		p.probeEveryOperator()
+	}
 	if p.nextSilence != nil {
 		close(p.nextSilence)
 		p.nextSilence = nil
+	}
+}
+
+// probeEveryOperator finds a whole site silent in one step, instead of by the batches that try its nodes in turn.
+func (p *nodePool) probeEveryOperator() {
+	isProbed := map[string]bool{}
+	for _, n := range p.nodes {
+		if !isProbed[n.Firm] && n.isHealthy() {
+			isProbed[n.Firm] = true
+			n.needsProbe.Store(true)
+		}
 	}
 }
 

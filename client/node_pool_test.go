@@ -84,3 +84,16 @@ func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {
 		t.Errorf("round trip is %s, expected 12ms", n.getRoundTrip())
 	}
 }
+
+func TestSilentNodeStartsAProbeOfEveryOperator(t *testing.T) {
+	pool := new(nodePool)
+	for _, firm := range []string{"a", "b", "b", "c"} {
+		pool.nodes = append(pool.nodes, newMeasuredNode(firm, time.Millisecond))
+	}
+	pool.markSilent(pool.nodes[0])
+	for index, expected := range []bool{false, true, false, true} {
+		if needsProbe := pool.nodes[index].needsProbe.Load(); needsProbe != expected {
+			t.Errorf("node %d needs a probe: %t, expected %t", index, needsProbe, expected)
+		}
+	}
+}

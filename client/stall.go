@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -42,6 +43,27 @@ type stallDetector struct {
 	blockInterval time.Duration
 	// includedSendTime is the latest at which an attempt with receipts was sent.
 	includedSendTime latestTime
+	// chainStallTime is the latest at which no probed node had shown a new block for the receipt timeout. isStalled says that this lasts.
+	chainStallTime latestTime
+	isStalled      atomic.Bool
+	// observedHeight was verified at observationTime. Both belong to the monitor.
+	observedHeight  types.Height
+	observationTime time.Time
+}
+
+// observeChain follows the verified height. That shows the chain's progress only while nodes are probed.
+func (s *stallDetector) observeChain(verifiedHeight types.Height, isProbing bool) {
+	if !isProbing || verifiedHeight != s.observedHeight || s.observationTime.IsZero() {
+		s.observedHeight, s.observationTime = verifiedHeight, time.Now()
+	}
+	if s.isStalled.Store(time.Since(s.observationTime) > s.getReceiptTimeout()); s.isStalled.Load() {
+		s.chainStallTime.advanceTo(time.Now())
+	}
+}
+
+// hasMetChainStall reports whether the chain has stalled since a was sent, which is no fault of its node.
+func (s *stallDetector) hasMetChainStall(a *attempt) bool {
+	return s.chainStallTime.getTime().After(a.sendTime)
 }
 
 // getReceiptTimeout allows a batch to miss one block.
@@ -74,10 +96,12 @@ func (s *stallDetector) findStall(a *attempt, isFirst, hasMissedBlocks bool) sta
 	} else if a.omissionTime.IsZero() {
 		a.omissionTime = time.Now()
 	}
+	// While every node fails its probes, copies would only wait in further sockets, and all enter when the nodes return.
+	hasAlternative := func() bool { return slices.ContainsFunc(s.pool.nodes, (*node).isHealthy) }
 	switch {
-	case isDue && !a.hasAnswered:
+	case isDue && !a.hasAnswered && (hasAlternative() || time.Since(a.sendTime) > passTimeout):
 		return silenceStall
-	case (isDue || isFirst) && a.node.isDownFor(failoverDelay) && slices.ContainsFunc(s.pool.nodes, (*node).isHealthy):
+	case (isDue || isFirst) && a.node.isDownFor(failoverDelay) && hasAlternative():
 		return downStall
 	case isOmitted && time.Since(a.omissionTime) >= s.pool.getMaxLag(a.node):
 		return omissionStall
@@ -97,15 +121,19 @@ func (s *stallDetector) getFailoverDelay(window *commitWindow) time.Duration {
 // isOmitted reports whether the batches of a, whose firm has window, should have their receipts.
 func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, hasMissedBlocks bool) bool {
 	age, timeout, progress := time.Since(a.sendTime), s.getReceiptTimeout(), window.getProgress()
+	hasMetChainStall := s.hasMetChainStall(a)
+	if hasMetChainStall {
+		age = time.Since(s.chainStallTime.getTime())
+	}
 	// Heights alone mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
 	isLate := hasMissedBlocks && age > timeout+a.upload.allowance
 	if a.isAtOwnNode {
 		return isLate
 	}
 	isSmall := window.activeWork.Load() <= smallFirmWork
-	isLoaded := min(time.Since(progress.fullTime), time.Since(progress.lateTime)) < loadMemory
+	isLoaded := hasMetChainStall || min(time.Since(progress.fullTime), time.Since(progress.lateTime)) < loadMemory
 	if isLoaded || (!isSmall && a.node.receiptTime.getTime().After(a.sendTime)) {
-		isQueueAdvancing := time.Since(progress.receiptTime) < timeout && progress.latestSendTime.Sub(a.sendTime) < timeout
+		isQueueAdvancing := time.Since(progress.receiptTime) < timeout && (hasMetChainStall || progress.latestSendTime.Sub(a.sendTime) < timeout)
 		return isLate && (!isQueueAdvancing || age > maxQueueFactor*timeout)
 	}
 	// Without a queue, batches commit in order. So one block shows a node that withholds or cannot forward them.

@@ -166,3 +166,39 @@ func TestOwnNodeKeepsItsBacklogWhileItDeliversReceipts(t *testing.T) {
 		})
 	}
 }
+
+func TestStallOfTheChainIsNoOmissionOfTheEntryNode(t *testing.T) {
+	const stallDuration = 20 * time.Second
+	// The backlog's first block has a later batch, and each further one has the receipts of the firm, if hasReceipts.
+	for hasReceipts, expectedAge := range map[bool]time.Duration{false: 22_550 * time.Millisecond, true: 30_050 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newStallFixture(new(node))
+			for ; time.Since(f.attempt.sendTime) < stallDuration; time.Sleep(probeInterval) {
+				f.observeChain(1, true)
+			}
+			other := &attempt{node: new(node), sendTime: time.Now()}
+			f.includedSendTime.advanceTo(other.sendTime)
+			age := f.measureStall(func() {
+				if hasReceipts {
+					f.recordReceipts(other, f.window, time.Now())
+				}
+			})
+			if age != expectedAge {
+				t.Errorf("with receipts %t, the attempt stalled after %s, expected %s", hasReceipts, age, expectedAge)
+			}
+		})
+	}
+}
+
+func TestSilentRequestIsRepeatedLateWhileEveryNodeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStallFixture(new(node))
+		f.attempt.hasAnswered, f.attempt.isAtOwnNode, f.blockInterval = false, true, time.Hour
+		for _, n := range f.pool.nodes {
+			n.markDown(0)
+		}
+		if age := f.measureStall(func() {}); age <= passTimeout || age > passTimeout+time.Second {
+			t.Errorf("the attempt stalled after %s, expected %s", age, passTimeout)
+		}
+	})
+}
