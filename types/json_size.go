@@ -70,9 +70,7 @@ func (m *sizeMeter) chargeValue(valueType reflect.Type) error {
 				return err
 			}
 		}
-		if layout.elementType != nil {
-			m.remainingBytes -= max(int(layout.elementType.Size()), minElementSize)
-		}
+		m.remainingBytes -= layout.elementCost
 		if err := m.chargeValue(layout.findMemberType(name)); err != nil {
 			return err
 		}
@@ -84,6 +82,7 @@ func (m *sizeMeter) chargeValue(valueType reflect.Type) error {
 // jsonLayout has the element type of a list or a map, or those members of a structure that can allocate.
 type jsonLayout struct {
 	elementType reflect.Type
+	elementCost int
 	members     []jsonMember
 }
 
@@ -117,12 +116,28 @@ func getJSONLayout(valueType reflect.Type) *jsonLayout {
 	return layout.(*jsonLayout)
 }
 
+// getElementCost makes a structure need nine tenths of the text of its zero value, because the check of a canonical form encodes each
+// element again. So no padding lets a file decode into a much longer text than its own.
+func getElementCost(elementType reflect.Type) int {
+	cost := max(int(elementType.Size()), minElementSize)
+	targetSize := 0 // chargeValue charges it.
+	if elementType.Kind() == reflect.Pointer {
+		elementType = elementType.Elem()
+		targetSize = int(elementType.Size())
+	}
+	if elementType.Kind() == reflect.Struct {
+		text, _ := json.Marshal(reflect.New(elementType).Interface()) // Without a text, the size counts.
+		cost = max(cost, decodedSizeFactor*len(text)*9/10-targetSize)
+	}
+	return cost
+}
+
 func newJSONLayout(valueType reflect.Type) *jsonLayout {
 	switch pointerType := reflect.PointerTo(valueType); {
 	case pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()), pointerType.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
 		return nil
 	case valueType.Kind() == reflect.Slice, valueType.Kind() == reflect.Array, valueType.Kind() == reflect.Map:
-		return &jsonLayout{elementType: valueType.Elem()}
+		return &jsonLayout{elementType: valueType.Elem(), elementCost: getElementCost(valueType.Elem())}
 	case valueType.Kind() != reflect.Struct:
 		return nil
 	}

@@ -36,3 +36,18 @@ func TestIncompleteListElementsAreRefusedBeforeTheyAreAllocated(t *testing.T) {
 		}
 	}
 }
+
+func TestPaddingDoesNotLetEmptyElementsMultiplyTheMemory(t *testing.T) {
+	const fileBytes, maxBytesPerInputByte = 2 << 20, 25
+	for elementBytes := 100; elementBytes <= 1500; elementBytes += 100 {
+		elements := strings.Repeat("{}"+strings.Repeat(" ", elementBytes-3)+",", fileBytes/elementBytes)
+		data := []byte(`{"format":"zuvaro-proof","version":4,"kind":"commit","epoch_proofs":[` + elements + "{}]}")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := verify.DecodeProofFile(data)
+		runtime.ReadMemStats(&after)
+		if byteCount := after.TotalAlloc - before.TotalAlloc; err == nil || byteCount > maxBytesPerInputByte*fileBytes {
+			t.Errorf("elements of %d bytes: got error %v after allocating %d bytes for a file of %d", elementBytes, err, byteCount, len(data))
+		}
+	}
+}

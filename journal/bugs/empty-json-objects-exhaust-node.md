@@ -20,6 +20,9 @@ a text that needs more than twice its length plus 256 KiB. The canonical check c
 | The same sizes, with just enough white space to pass the charge | 2.2 s and 15.6 s | 214 and 1,403 MiB |
 | 8 MB with a million small numbers, the most that pass | 3.2 s | 95 MiB |
 
+The second row came from encoding the empty structures again, so each now counts with nine tenths of that text. The worst padding that passes then takes 673 MiB and 5.4 s for 64 MB, against
+1,429 MiB and 12.8 s before; a file of complete epoch proofs takes 491 MiB and 4.0 s (one run each).
+
 At first four million numbers passed, and took 8.6 s, so each element now counts as at least 16 bytes.
 
-**Test.** `TestIncompleteListElementsAreRefusedBeforeTheyAreAllocated`, and `refuses a list of empty objects before it holds them` in `web/test`.
+**Test.** `TestIncompleteListElementsAreRefusedBeforeTheyAreAllocated`, `TestPaddingDoesNotLetEmptyElementsMultiplyTheMemory`, and `refuses a list of empty objects before it holds them` in `web/test`.

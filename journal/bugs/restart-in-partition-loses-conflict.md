@@ -13,6 +13,7 @@ which are kept until their height expires; those of lost rounds are kept for an 
 
 **Cost.** A file of about 2 MB at most, and one resync after each restart and each stall of 5 block intervals, at most every 10 s.
 
-**Remains.** A second restart between the catch-up and its resync, a second later, forgets the gap.
+**A second restart** between the catch-up and its resync at first forgot the gap. The node now logs, every 10 s and without a sync, the block time up to which nothing is missing,
+and a start asks from there. Storing the gap instead would have to be durable before the first block of the catch-up.
 
-**Tests.** `TestForwardThatAPartitionDroppedIsRepeatedAfterARestart`, `TestForwardThatAPartitionDroppedIsRepeatedAfterAStall`.
+**Tests.** `TestForwardThatAPartitionDroppedIsRepeatedAfterARestart`, `TestForwardThatAPartitionDroppedIsRepeatedAfterAStall`, `TestRestartBetweenTheCatchUpAndItsResyncForgetsNoGap`.

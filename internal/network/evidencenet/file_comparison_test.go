@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
@@ -52,22 +53,47 @@ func TestDistantStatementsLeaveRoomForACommitNearTheTip(t *testing.T) {
 	cluster.expectCommit(types.Offense{Height: 15, Class: types.Lunatic})
 }
 
-func TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem(t *testing.T) {
-	const epochCount = 400
-	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+// forgeCommitsBehindEpochProofs returns two conflicting commit proofs that share epochCount epoch proofs.
+func forgeCommitsBehindEpochProofs(cluster *testCluster, epochCount types.Epoch) (first, second verify.ProofFile) {
 	length, padded := defaults.EpochLength, cluster.forgeFutureCommit(10)
-	for epoch := range types.Epoch(epochCount) {
+	for epoch := range epochCount {
 		header := cluster.forgeFutureCommit(length.GetCutoffHeight(epoch)).Header
 		header.Context.ValidatorsEpoch, header.Context.NextValidatorsHash = epoch, header.Context.ValidatorsHash
 		commit := cluster.sign(header.GetStatement(types.Precommit, 0), cluster.faulty...).GetCertificate()
 		padded.EpochProofs = append(padded.EpochProofs, &types.EpochProof{Header: header, Commit: commit})
 	}
 	height := length.GetFirstHeight(epochCount) + 1
-	first, second := *padded, *padded
+	first, second = *padded, *padded
 	first.CommitProof, second.CommitProof = cluster.forgeFutureCommit(height).CommitProof, cluster.forgeFutureCommit(height).CommitProof
 	second.Header.Payload.Time++
 	second.Commit = cluster.sign(second.Header.GetStatement(types.Precommit, 0), cluster.faulty...).GetCertificate()
-	anchor := cluster.nodes[0].LightClient.GetAnchor()
+	return first, second
+}
+
+func TestCommitsBehindManyEpochProofsRaiseTheForkAlarm(t *testing.T) {
+	for _, name := range []string{"both proofs", "evidence file", "trimmed evidence and each proof"} {
+		cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+		first, second := forgeCommitsBehindEpochProofs(cluster, 100)
+		evidence, _ := verify.CompareProofFiles(cluster.nodes[0].LightClient.GetAnchor(), first.Encode(), second.Encode())
+		for _, files := range map[string][][][]byte{
+			"both proofs": {{first.Encode(), second.Encode()}}, "evidence file": {{evidence.Encode()}},
+			"trimmed evidence and each proof": {{evidence.TrimEpochProofs().Encode()}, {first.Encode()}, {second.Encode()}},
+		}[name] {
+			if _, err := cluster.submit(0, evidencenet.Submission{ProofFiles: files}); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		if !cluster.scheduler.RunUntil(5*time.Second, func() bool { return cluster.nodes[0].Evidence.GetStatus().ForkCount > 0 }) {
+			t.Errorf("%s: the node has no fork alarm after 5 s", name)
+		}
+	}
+}
+
+func TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem(t *testing.T) {
+	const epochCount = 400
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	first, second := forgeCommitsBehindEpochProofs(cluster, epochCount)
+	height, anchor := first.GetHeight(), cluster.nodes[0].LightClient.GetAnchor()
 	evidence, verdict := verify.CompareProofFiles(anchor, first.Encode(), second.Encode())
 	if trimmed := evidence.TrimEpochProofs(); len(verdict.Culprits) != 3 || len(verify.CheckProofs(anchor, trimmed.Encode()).Culprits) != 3 || len(trimmed.First.EpochProofs) > 0 {
 		t.Errorf("the pair names %d validators, and its trimmed evidence has %d epoch proofs; expected 3 in both forms and 0", len(verdict.Culprits), len(trimmed.First.EpochProofs))
@@ -76,7 +102,7 @@ func TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem(t *testing.
 		t.Errorf("one file: got error %v, expected ErrNotCompared", err)
 	}
 	// A node that followed the whole files would find them invalid.
-	padded.EpochProofs[epochCount/2].Commit.Signature[0] ^= 1
+	first.EpochProofs[epochCount/2].Commit.Signature[0] ^= 1
 	expectCase(t, cluster.submitProofs(0, &first, &second), types.Equivocation, height, evidencenet.Pending)
 }
 

@@ -35,12 +35,5 @@ func openRangeLog(directory *logDirectory, name string) (*rangeLog, error) {
 
 // save writes the current values without a sync.
 func (l *rangeLog) save() error {
-	const maxLogBytes = 64 << 10
-	payload := l.marked.AppendTo(l.heights.AppendTo(nil))
-	if l.log.hasLostRecords || l.log.getSize() > int64(maxLogBytes+4*len(payload)) {
-		_, err := l.log.replace([][]byte{payload})
-		return err
-	}
-	l.log.add(payload)
-	return l.log.flush()
+	return l.log.saveLatest(l.marked.AppendTo(l.heights.AppendTo(nil)))
 }

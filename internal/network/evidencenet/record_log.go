@@ -210,6 +210,17 @@ func (l *recordLog) replace(payloads [][]byte) (locations []recordLocation, err 
 	return locations, l.sync()
 }
 
+// saveLatest writes payload without a sync, to a log of which only the last record counts.
+func (l *recordLog) saveLatest(payload []byte) error {
+	const maxLogBytes = 64 << 10
+	if l.hasLostRecords || l.getSize() > int64(maxLogBytes+4*len(payload)) {
+		_, err := l.replace([][]byte{payload})
+		return err
+	}
+	l.add(payload)
+	return l.flush()
+}
+
 // close syncs the log, so that later damage to it is not taken for a torn write.
 func (l *recordLog) close() error {
 	err := l.sync()

@@ -2,9 +2,12 @@ package evidencenet
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -29,13 +32,37 @@ type resyncState struct {
 	// gapStartTime is the block time from which forwards may have been lost, or 0. nextResyncAt is the earliest time to ask for them.
 	gapStartTime types.Time
 	nextResyncAt time.Duration
+	// coveredTime is a block time up to which no forward is missing, or 0. It is the last record of coveredLog, so that a restart
+	// forgets no gap. A lost record only makes the next resync reach further back.
+	coveredTime types.Time
+	coveredLog  *recordLog
+}
+
+// openResyncState syncs a first record, because the blocks after parentTime may be durable before any later one.
+func openResyncState(directory *logDirectory, parentTime types.Time) (state resyncState, err error) {
+	state.coveredLog, err = directory.openLog("resync", recordVisitor{visitRecord: func(_ recordLocation, payload []byte) error {
+		coveredTime, err := codec.Decode(payload, types.ReadTime)
+		if err == nil {
+			state.coveredTime = coveredTime
+		}
+		return err
+	}})
+	if err == nil && (state.coveredTime == 0 || state.coveredTime > parentTime) {
+		directory.reportDiskError("write resync time", errors.Join(state.saveCoveredTime(parentTime), state.coveredLog.sync()))
+	}
+	return state, err
+}
+
+func (r *resyncState) saveCoveredTime(coveredTime types.Time) error {
+	r.coveredTime = coveredTime
+	return r.coveredLog.saveLatest(binary.BigEndian.AppendUint64(nil, uint64(coveredTime)))
 }
 
 // resumeForwards follows the start. A restart drops the messages in flight, so the first commit after it causes a resync.
 func (s *Service) resumeForwards(view *schedule.View) {
-	s.resync = resyncState{lastBlockTime: view.Context.ParentTime, lastCommitAt: s.config.Loop.GetMonotonicTime()}
+	s.resync.lastBlockTime, s.resync.lastCommitAt = view.Context.ParentTime, s.config.Loop.GetMonotonicTime()
 	if view.GetHeight() > 1 {
-		s.resync.gapStartTime = view.Context.ParentTime
+		s.resync.gapStartTime = s.resync.coveredTime
 	}
 	for height := max(view.GetHeight(), restartHeightCount+1) - restartHeightCount; height < view.GetHeight(); height++ {
 		s.detector.ResetForwards(height, s.forwarder.history.contains)
@@ -52,6 +79,10 @@ func (s *Service) checkCatchUp(view *schedule.View, header *types.Header) {
 	isLate := header.Context.Height > 1 && getAge(state.lastBlockTime, wallTime) >= minAge && now >= state.nextResyncAt
 	if isLate || now-state.lastCommitAt >= minAge {
 		state.gapStartTime = cmp.Or(state.gapStartTime, state.lastBlockTime)
+	}
+	// The answers to the last resync have had until nextResyncAt to arrive.
+	if state.gapStartTime == 0 && now >= state.nextResyncAt && getAge(state.coveredTime, state.lastBlockTime) >= resyncInterval {
+		s.reportDiskError("write resync time", state.saveCoveredTime(state.lastBlockTime))
 	}
 	if state.lastBlockTime, state.lastCommitAt = header.Payload.Time, now; state.gapStartTime == 0 || now < state.nextResyncAt {
 		return

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -34,6 +35,27 @@ func TestForwardThatAPartitionDroppedIsRepeatedAfterARestart(t *testing.T) {
 			cluster.scheduler.RunFor(test.restartDelay)
 			cluster.restartAfterPowerLoss(test.divergentNode)
 			cluster.scheduler.RunFor(20 * time.Second)
+			heal()
+			cluster.expectCommit(offense)
+		})
+	}
+}
+
+func TestRestartBetweenTheCatchUpAndItsResyncForgetsNoGap(t *testing.T) {
+	const isolated, other, offender = 4, 1, 3
+	for name, holders := range map[string][2]int{"isolated holder": {other, isolated}, "holder in the majority": {isolated, other}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, 5, defaults, offender)
+			cluster.runToHeight(15)
+			heal := cluster.isolate(isolated)
+			offense := cluster.splitVotes(offender, holders[0], holders[1])
+			cluster.scheduler.RunFor(40 * time.Second)
+			// The node catches up, and no message of its resync arrives.
+			cluster.network.Intercept = func(message *simnet.Message) bool { return message.Channel != transport.Evidence }
+			for tip := cluster.getTip(); cluster.nodes[isolated].State.GetView().GetHeight() <= tip; {
+				cluster.scheduler.RunFor(50 * time.Millisecond)
+			}
+			cluster.restartAfterPowerLoss(isolated)
 			heal()
 			cluster.expectCommit(offense)
 		})

@@ -76,6 +76,7 @@ type Service struct {
 	committed    *committedLog
 	forks        *forkStore
 	deferred     *deferredStore
+	longFiles    longFileQueue
 	scheduler    *scheduler
 	votes        *voteChecker
 	forwarder    *forwarder
@@ -151,6 +152,9 @@ func (s *Service) openFiles() (content pendingContent, err error) {
 	if s.history.skipped, err = openRangeLog(directory, "skipped"); err != nil {
 		return content, err
 	}
+	if s.resync, err = openResyncState(directory, s.getSection().GetView().Context.ParentTime); err != nil {
+		return content, err
+	}
 	s.recoverCommittedEvidence(nextHeight - 1)
 	s.detector = evidence.NewDetector(nextHeight, s.loadHeight)
 	forwards, err := openForwardLog(directory)
@@ -167,6 +171,9 @@ func (s *Service) Close() error {
 	var errs []error
 	if s.forwarder != nil {
 		errs = append(errs, s.forwarder.history.log.close())
+	}
+	if s.resync.coveredLog != nil {
+		errs = append(errs, s.resync.coveredLog.close())
 	}
 	if s.statements != nil {
 		errs = append(errs, s.statements.close())
