@@ -1,6 +1,6 @@
 # Conflicting commits of adjacent heights name nobody
 
-**Found by** a model tester of forks. **Open:** no fix is possible without changing what a precommit signs.
+**Found by** a model tester of forks. **Open:** no fix is possible that names no honest validator.
 
 **Symptom.** A quorum signs commit proofs of heights h and h + 1, both in round 0. The second names another parent, and omits the member `parent`. A node that has neither height reports `broken_parent_link`, and names nobody.
 
@@ -11,6 +11,9 @@ SDK's reports of a fork. No signed field tells a new proof from a stored one, so
 
 **Why the rule would name nobody more.** The forger then attaches a commit of the other parent in round 1. That pair is amnesia, which names nobody by design.
 
+**Nor would a new field of protocol 5.** If a precommit signed the round of its parent's commit, the forger would write round 1. Then take two runs with the same two proofs: in one, all signers forge;
+in the other, faulty validators break their locks in round 1, and honest ones sign both. Every signer is honest in some run of the second kind, so no verifier may name it.
+
 **What names the signers.** A node that has either height, or that reaches it later, because it keeps both commits; or two receipts.
 
-**Test.** `TestCommitsOfAdjacentHeightsWithABrokenLinkNameTheirSigners`, an expected failure.
+**Test.** `TestCommitsOfAdjacentHeightsWithABrokenLinkNameTheirSigners`, an expected failure; `TestHonestSignerPrecommitsTheChildOfABlockThatItDidNotPrecommit`.

@@ -84,6 +84,20 @@ func TestConcurrentConflictingRequestsReleaseOneSignature(t *testing.T) {
 	}
 }
 
+// That is why the signers of two commits with a broken parent link cannot be named.
+func TestHonestSignerPrecommitsTheChildOfABlockThatItDidNotPrecommit(t *testing.T) {
+	guard := newEnabledSigner(t, 5)
+	precommitted, committed := types.Header{Context: *getContext(5)}, types.Header{Context: *getContext(5), Payload: types.Payload{Time: 6000}}
+	child := types.Header{Context: *getContext(6)}
+	child.Context.ParentHash = committed.GetHash()
+	_, firstErr := guard.Sign(precommitted.GetStatement(types.Precommit, 0), validators)
+	_, advanceErr := guard.Advance(&child.Context, 0, &types.SignedStatement{Statement: committed.GetStatement(types.Precommit, 1)})
+	_, secondErr := guard.Sign(child.GetStatement(types.Precommit, 0), validators)
+	if err := errors.Join(firstErr, advanceErr, secondErr); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 	guard := newEnabledSigner(t, 5)
 	otherContext := getContext(5)

@@ -89,6 +89,21 @@ func TestCommitsBehindManyEpochProofsRaiseTheForkAlarm(t *testing.T) {
 	}
 }
 
+// That is all that the SDK can send of two files above the limit of a request.
+func TestTrimmedEvidenceOfAForkRaisesTheForkAlarm(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	first, second := forgeCommitsBehindEpochProofs(cluster, 100)
+	evidence, _ := verify.CompareProofFiles(cluster.nodes[0].LightClient.GetAnchor(), first.Encode(), second.Encode())
+	if result, err := cluster.submit(0, evidencenet.Submission{ProofFiles: [][]byte{evidence.TrimEpochProofs().Encode()}}); err != nil || len(result.Cases) == 0 {
+		t.Fatalf("got %d cases and error %v, expected the offense", len(result.Cases), err)
+	}
+	var violation error
+	if cluster.scheduler.RunFor(time.Second); cluster.nodes[0].Evidence.GetStatus().ForkCount == 0 {
+		violation = errors.New("the node has no fork alarm")
+	}
+	knownissue.ExpectFailure(t, "oversized-fork-proof-delays-alarm", violation)
+}
+
 func TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem(t *testing.T) {
 	const epochCount = 400
 	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)

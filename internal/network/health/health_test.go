@@ -79,18 +79,19 @@ func TestProbeCountsOnlyFreshAnswersOfAskedPeers(t *testing.T) {
 			for _, sender := range []transport.PeerID{peer, peer, {9}} {
 				prober.HandleMessage(sender, answer)
 			}
-		}), func() State { return State{types.Height(peer[0]), false, MissingUpgrade, true} }).HandleMessage(transport.PeerID{}, question)
+		}), func() State { return State{types.Height(peer[0]), false, MissingUpgrade, true, 9} }).HandleMessage(transport.PeerID{}, question)
 	}), nil)
 	prober.Probe(newValidators(t))
 	answers := prober.Probe(newValidators(t))
-	if len(answers) != 2 || answers[transport.PeerID{2}].State != (State{2, false, MissingUpgrade, true}) || questionCount != 3 {
+	if len(answers) != 2 || answers[transport.PeerID{2}].State != (State{2, false, MissingUpgrade, true, 0}) || questionCount != 3 {
 		t.Errorf("two probes sent %d questions and returned %v", questionCount, answers)
 	}
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	f.Add(message{false, 7, true, State{Height: 100, CanVote: true}, 1 << 40}.encode())
-	f.Add(message{true, 7, true, State{100, false, MissingKey, true}, 1 << 40}.encode())
+	f.Add(message{basicVersion, 7, true, State{Height: 100, CanVote: true}, 1 << 40}.encode())
+	f.Add(message{detailedVersion, 7, true, State{100, false, MissingKey, true, 0}, 1 << 40}.encode())
+	f.Add(message{surveyVersion, 7, true, State{100, false, MissingKey, true, 200}, 1 << 40}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if decoded, err := decodeMessage(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
 			t.Errorf("%x is not the canonical encoding of %+v", payload, decoded)

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// An answer of detailedVersion adds State.Obstacle and State.LacksHistory. Questions have basicVersion.
+	// An answer of detailedVersion adds State.Obstacle and State.LacksHistory. Questions have basicVersion, and those of
+	// a survey detailedVersion. Only these get an answer of surveyVersion, which adds State.CommittedHeight; earlier releases cannot read it.
 	basicVersion    = 1
 	detailedVersion = 2
+	surveyVersion   = 3
 	// probeTimeout is how long a peer has to answer, and how long the answers are reused.
 	probeTimeout = time.Second
 )
@@ -59,6 +61,8 @@ type State struct {
 	Obstacle Obstacle
 	// LacksHistory says that the node has not backfilled every height yet.
 	LacksHistory bool
+	// CommittedHeight is the highest height that the node knows to be committed, with or without its block. Only a survey learns it.
+	CommittedHeight types.Height
 }
 
 // Answer is a peer's State with the difference between the own clock and the peer's.
@@ -76,34 +80,40 @@ func newAnswer(received message, questionTime time.Time) Answer {
 
 // message is a question or, with isAnswer, the answer to the question with the same nonce.
 type message struct {
-	isDetailed bool
-	nonce      uint64
-	isAnswer   bool
-	state      State
-	time       types.Time
+	// version is basicVersion if it is 0.
+	version  byte
+	nonce    uint64
+	isAnswer bool
+	state    State
+	time     types.Time
 }
 
 func (m message) encode() []byte {
-	buffer := codec.AppendBool(binary.BigEndian.AppendUint64([]byte{basicVersion}, m.nonce), m.isAnswer)
+	buffer := codec.AppendBool(binary.BigEndian.AppendUint64([]byte{max(m.version, basicVersion)}, m.nonce), m.isAnswer)
 	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.state.Height)), m.state.CanVote)
-	if buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.time)); m.isDetailed {
+	if buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.time)); m.version >= detailedVersion {
 		buffer = codec.AppendBool(append(buffer, byte(m.state.Obstacle)), m.state.LacksHistory)
-		buffer[0] = detailedVersion
+	}
+	if m.version == surveyVersion {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.state.CommittedHeight))
 	}
 	return buffer
 }
 
 func decodeMessage(payload []byte) (message, error) {
 	return codec.Decode(payload, func(reader *codec.Reader) message {
-		isDetailed := reader.SkipPrefix(detailedVersion)
-		if !isDetailed {
-			reader.ExpectVersion("health message", basicVersion)
+		version := reader.ReadUint8()
+		if version < basicVersion || version > surveyVersion {
+			reader.Fail("health message has version %d, expected %d to %d", version, basicVersion, surveyVersion)
 		}
 		decoded := message{
-			isDetailed, reader.ReadUint64(), reader.ReadBool(), State{Height: types.ReadHeight(reader), CanVote: reader.ReadBool()}, types.ReadTime(reader),
+			version, reader.ReadUint64(), reader.ReadBool(), State{Height: types.ReadHeight(reader), CanVote: reader.ReadBool()}, types.ReadTime(reader),
 		}
-		if isDetailed {
+		if version >= detailedVersion {
 			decoded.state.Obstacle, decoded.state.LacksHistory = Obstacle(reader.ReadUint8()), reader.ReadBool()
+		}
+		if version == surveyVersion {
+			decoded.state.CommittedHeight = types.ReadHeight(reader)
 		}
 		return decoded
 	})
@@ -112,9 +122,10 @@ func decodeMessage(payload []byte) (message, error) {
 // Prober asks peers for their State on demand. An open link is no sign of life: a paused or cut-off peer
 // keeps it for minutes, and links carry no heartbeat.
 type Prober struct {
-	network  transport.Network
-	getState func() State
-	meter    delayMeter
+	network         transport.Network
+	getState        func() State
+	meter           delayMeter
+	questionVersion byte
 
 	// probeMutex serializes Probe, and guards its last result.
 	probeMutex  sync.Mutex
@@ -138,6 +149,13 @@ func NewProber(network transport.Network, getState func() State) *Prober {
 	return &Prober{network: network, getState: getState, meter: delayMeter{network: network}}
 }
 
+// NewSurveyProber is NewProber for answers that have State.CommittedHeight, unless they are of an earlier release.
+func NewSurveyProber(network transport.Network, getState func() State) *Prober {
+	prober := NewProber(network, getState)
+	prober.questionVersion = detailedVersion
+	return prober
+}
+
 // HandleMessage handles a message of transport.Health. The channel's rate limit bounds the answers.
 func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 	received, err := decodeMessage(payload)
@@ -145,7 +163,7 @@ func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 		return
 	}
 	if !received.isAnswer {
-		p.network.Send(peer, transport.Health, message{true, received.nonce, true, p.getState(), types.NewTime(time.Now())}.encode())
+		p.network.Send(peer, transport.Health, message{min(received.version+1, surveyVersion), received.nonce, true, p.getState(), types.NewTime(time.Now())}.encode())
 		return
 	}
 	p.meter.handleAnswer(peer, received)
@@ -186,7 +204,7 @@ func (p *Prober) ProbePeers(peers []transport.PeerID) map[transport.PeerID]Answe
 	}
 	p.setCurrent(current)
 	for _, peer := range peers {
-		p.network.Send(peer, transport.Health, message{nonce: current.nonce}.encode())
+		p.network.Send(peer, transport.Health, message{version: p.questionVersion, nonce: current.nonce}.encode())
 	}
 	if len(peers) > 0 {
 		select {

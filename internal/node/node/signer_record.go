@@ -20,6 +20,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -61,13 +62,16 @@ type survey struct {
 
 // RecreateSignerRecord creates a signer record for the stopped validator of home, which has lost its own or has a restored one, and returns its tip.
 // With that record the validator vouches that the chain ends there. So this refuses while another node may hold a later block,
-// or the signer mark shows one. The next start raises the new record to the mark.
+// or a signer mark or an archive shows one. The next start raises the new record to the mark.
 func RecreateSignerRecord(ctx context.Context, home *config.Home, declarations Declarations) (types.Height, error) {
 	s := &survey{Declarations: declarations}
 	if err := s.readTipWithoutRecord(home); err != nil {
 		return 0, err
 	}
 	if err := s.checkDeclarations(); err != nil {
+		return 0, err
+	}
+	if err := s.checkArchive(ctx, home); err != nil {
 		return 0, err
 	}
 	if err := s.collectAnswers(ctx, home); err != nil {
@@ -194,6 +198,29 @@ func (s *survey) checkMark(home *config.Home, log *store.Store) error {
 	return err
 }
 
+// checkArchive asks the one copy of the chain that is meant to outlast the machine.
+func (s *survey) checkArchive(ctx context.Context, home *config.Home) error {
+	settings := home.Config.Archive
+	if settings.Location == "" {
+		return nil
+	}
+	bucket, err := archive.OpenBucket(settings)
+	if err != nil {
+		return err
+	}
+	manifest, err := archive.ReadManifest(ctx, bucket, home.Genesis.GetChainID())
+	if err != nil {
+		return fmt.Errorf("the archive %s may hold blocks above height %d: %w. Make it readable. "+
+			"Only if it is lost or was never written, pass --set archive.location= --set archive.retain_heights=0",
+			settings.Location, s.tip, err)
+	}
+	if manifest.LastHeight > s.tip {
+		return fmt.Errorf("the archive %s has height %d, and this node is at %d: run zuvaro archive restore, or let it catch up from a node that has that height",
+			settings.Location, manifest.LastHeight, s.tip)
+	}
+	return nil
+}
+
 // getNames returns the names of the validators of both sets, by node key.
 func (s *survey) getNames() map[transport.PeerID]string {
 	names := map[transport.PeerID]string{}
@@ -206,7 +233,7 @@ func (s *survey) getNames() map[transport.PeerID]string {
 }
 
 func (s *survey) checkAnswers() error {
-	return cmp.Or(s.checkDeclarations(), s.checkValidators(), s.checkUnknownValidators(), s.requireAgreedHeight())
+	return cmp.Or(s.checkDeclarations(), s.checkValidators(), s.checkUnknownValidators(), s.checkCommittedHeights(), s.requireAgreedHeight())
 }
 
 func (s *survey) checkDeclarations() error {
@@ -259,6 +286,20 @@ func (s *survey) checkUnknownValidators() error {
 	return nil
 }
 
+// checkCommittedHeights finds the peers that have lost later blocks too, but still know of them.
+func (s *survey) checkCommittedHeights() error {
+	names := s.getNames()
+	for key, answer := range s.answers {
+		name := cmp.Or(names[key], key.String())
+		if answer.CommittedHeight > s.tip && !slices.Contains(s.LostPeers, name) && (names[key] != "" || !s.IgnoresUnknownNodes) {
+			return fmt.Errorf("%s knows from its signer mark, its archive or a certificate that height %d was committed, and this node is at %d: catch up from a "+
+				"node, backup or archive that has that height. If no copy survives, found a successor chain. Only if the claim is false, name %[1]s with --lost-validators",
+				name, answer.CommittedHeight, s.tip)
+		}
+	}
+	return nil
+}
+
 // requireAgreedHeight applies whatever the peers answer: a restored backup and a liar answer like a disk that was kept.
 func (s *survey) requireAgreedHeight() error {
 	if s.AgreedHeight != nil {
@@ -291,7 +332,7 @@ func (s *survey) collectAnswers(ctx context.Context, home *config.Home) error {
 		return errors.Join(err, listener.Close())
 	}
 	state := health.State{Height: s.tip, Obstacle: health.MissingSignerRecord}
-	prober = health.NewProber(network, func() health.State { return state })
+	prober = health.NewSurveyProber(network, func() health.State { return state })
 	network.SetPeers(listPeers(home.Config.Peer.AddressOverrides, nil, nil, s.sets...))
 
 	surveyContext, cancel := context.WithTimeout(ctx, surveyTimeout)

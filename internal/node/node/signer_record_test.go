@@ -16,6 +16,7 @@ func TestSurveyRefusesWhileALaterBlockMayExistUnlessTheOperatorGivesItUp(t *test
 	validators, unknownKey := chaintest.NewFixture(chaintest.Options{ValidatorCount: 4}).Genesis.Validators, chaintest.GetNodeKey(9).GetPublicKey()
 	wiped, intact := health.State{Height: tip, Obstacle: health.MissingSignerRecord}, health.State{Height: tip, Obstacle: health.IncompleteFence}
 	ahead, agreedHeight := health.State{Height: 1000, CanVote: true}, new(types.Height(tip))
+	marked := health.State{Height: tip, CommittedHeight: tip + 1}
 	agreed, ignoring := Declarations{AgreedHeight: agreedHeight}, Declarations{IgnoresUnknownNodes: true, AgreedHeight: agreedHeight}
 	for name, test := range map[string]struct {
 		// states are those of the four validators, and then of a node with unknownKey.
@@ -33,6 +34,8 @@ func TestSurveyRefusesWhileALaterBlockMayExistUnlessTheOperatorGivesItUp(t *test
 		"joined validator ahead":           {[]health.State{wiped, wiped, wiped, intact, ahead}, agreed, unknownKey.String()},
 		"stranger's claim is given up":     {[]health.State{wiped, wiped, wiped, intact, ahead}, Declarations{LostPeers: []string{unknownKey.String()}, AgreedHeight: agreedHeight}, "<nil>"},
 		"unknown nodes are ignored":        {[]health.State{wiped, wiped, wiped, intact, ahead}, ignoring, "<nil>"},
+		"peer knows of a later height":     {[]health.State{wiped, wiped, wiped, marked}, ignoring, "v003 knows from its signer mark"},
+		"false mark is given up":           {[]health.State{wiped, wiped, wiped, marked}, Declarations{LostPeers: []string{"v003"}, AgreedHeight: agreedHeight}, "<nil>"},
 		"a validator is not ignored":       {[]health.State{wiped, wiped, wiped, ahead}, ignoring, "v003 says that it is at height 1000"},
 	} {
 		s := &survey{Declarations: test.declarations, tip: tip, sets: []*types.ValidatorSet{validators}, answers: map[transport.PeerID]health.Answer{}}

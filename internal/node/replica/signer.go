@@ -32,6 +32,11 @@ func (r *Replica) GetMarkedHeight() types.Height {
 	return max(r.mark.witnesses.Height, r.mark.initial.Position.Height)
 }
 
+// GetCommittedHeight returns the highest height that a certificate or the signer mark shows to be committed, or 0. It is thread-safe.
+func (r *Replica) GetCommittedHeight() types.Height {
+	return max(r.getProvenHeight(), max(r.GetMarkedHeight(), 1)-1)
+}
+
 // GetRestoreCause returns why this validator has started without its stored signer record, or nil.
 func (r *Replica) GetRestoreCause() error { return r.mark.restoreCause }
 

@@ -110,8 +110,34 @@ func TestCopyOfAWholeDevnetResumes(t *testing.T) {
 	runCommand(t, 0, "transfer submit %s --devnet %s", writeTemporaryFile(t, "copy.csv", paymentHeader+"101,201,1,USD,in-the-copy,\n"), directory)
 }
 
+const recreateAtGenesis = "node recreate-signer-record --accept-double-signing-risk --agreed-height 0 --home %s"
+
+func TestSignerMarkOfAnotherValidatorRefusesALowAgreedHeight(t *testing.T) {
+	c := startConsortium(t)
+	c.settlePayment("1.00")
+	c.waitForNodeAboveHeight(3, getAccount(t, c.Directory, "201").Height+1)
+	c.stopNodes(c.ListNames("")...)
+	requireNoError(t, c.Wipe(c.ListNames("")...))
+	for _, name := range []string{"v000", "v001", "v002"} {
+		c.loseMark(name)
+	}
+	requireNoError(t, c.Start(t.Context(), "v003"))
+	c.waitForOperatorPage(3, "/readyz", http.StatusServiceUnavailable, "the signer mark shows")
+	expectText(t, runCommand(t, 1, recreateAtGenesis+" --lost-validators v001,v002", c.GetHomeDirectory("v000")), "v003 knows from its signer mark")
+}
+
+func TestArchiveRefusesALowAgreedHeight(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	requireNoError(t, c.Wipe("v000"))
+	c.loseMark("v000")
+	home := c.GetHomeDirectory("v000")
+	expectText(t, runCommand(t, 1, recreateAtGenesis, home), "has height", "archive restore")
+	requireNoError(t, os.Rename(archiveDirectory, archiveDirectory+".unmounted"))
+	expectText(t, runCommand(t, 1, recreateAtGenesis, home), "may hold blocks above height 0")
+	runCommand(t, 0, recreateAtGenesis+" --set archive.location= --set archive.retain_heights=0", home)
+}
+
 func TestAgreedHeightIsNotBelowAnAcknowledgedPayment(t *testing.T) {
-	const recreate = "node recreate-signer-record --accept-double-signing-risk --agreed-height 0 --home %s"
 	c := &consortium{Devnet: devnettest.Start(t, devnettest.NewInitOptions(t, 1)), t: t}
 	payments, receipts, receiptSets := writeTemporaryFile(t, "payment.csv", paymentHeader+"101,102,1,USD,INV-1,\n"), t.TempDir(), t.TempDir()
 	c.runOnline(0, "transfer submit %s --receipts %s", payments, receipts)
@@ -119,15 +145,15 @@ func TestAgreedHeightIsNotBelowAnAcknowledgedPayment(t *testing.T) {
 	c.stopNodes("v000")
 	home := c.GetHomeDirectory("v000")
 	requireNoError(t, errors.Join(c.Wipe("v000"), os.RemoveAll(filepath.Join(home, "mark"))))
-	expectText(t, runCommand(t, 1, recreate, home), ".v000-mark", "was committed")
+	expectText(t, runCommand(t, 1, recreateAtGenesis, home), ".v000-mark", "was committed")
 	c.loseMark("v000")
 	for _, directory := range []string{receipts, receiptSets} {
-		expectText(t, runCommand(t, 1, recreate+" --receipts %s", home, directory), directory, "was committed, and the agreed height is 0")
+		expectText(t, runCommand(t, 1, recreateAtGenesis+" --receipts %s", home, directory), directory, "was committed, and the agreed height is 0")
 	}
 
 	var violation error
-	if devnettest.NewCommand(t, strings.Fields(fmt.Sprintf(recreate, home))...).Run() == nil {
-		violation = errors.New("without a mark, a witness, a peer or a receipt, the command accepts a height below the payment")
+	if devnettest.NewCommand(t, strings.Fields(fmt.Sprintf(recreateAtGenesis, home))...).Run() == nil {
+		violation = errors.New("without a mark, a witness, a peer, an archive or a receipt, the command accepts a height below the payment")
 	}
 	knownissue.ExpectFailure(t, "low-agreed-height", violation)
 }

@@ -36,7 +36,8 @@ Name a validator with --lost-validators only if its data is gone for good, or it
 height that it claims. The chain then continues without any block that only it held.
 
 Validators may have joined that this node does not know, so it also refuses if any node that dials it
-within 8 s is ahead.
+within 8 s is ahead. It also refuses if the configured archive has a later height or cannot be read, and if
+another node knows of a later height from its signer mark, its archive or a certificate.
 
 A signer mark can refuse, but it can be stale, so it replaces neither of two required flags. With a lost
 or stale mark the validator may contradict itself, be named, and lose its bond: that is
