@@ -22,6 +22,8 @@ const (
 	// nothing of the next one, consensus gets consensusGracePeriod to commit it before a block is downloaded.
 	maxStreamedLag       = 2
 	consensusGracePeriod = time.Second
+	// A node is far behind from farLag heights, until its lag is nearLag. Its pool then fills in time for the first live block.
+	farLag, nearLag = 7, 4
 )
 
 // catchUp downloads and applies the blocks between the tip and the target.
@@ -38,6 +40,7 @@ type catchUp struct {
 	clearedHeight    types.Height
 	recentBlockBytes int64
 	isApplying       bool
+	isFarBehind      bool
 	// failureCount counts the failed downloads of the block after the current tip.
 	failureCount int
 	// hasRefusedBlock says that a certified block did not follow this node's chain. That rules out state
@@ -110,6 +113,16 @@ func (c *catchUp) advanceCatchUp() {
 			c.advanceSecondSource(c.slots[height])
 		}
 	}
+}
+
+// reportLag ignores the target of another branch.
+func (c *catchUp) reportLag() {
+	tip, target := c.local.getTip(), c.local.getTarget()
+	isFarBehind := !c.hasRefusedBlock && (target >= tip+farLag || (c.isFarBehind && target > tip+nearLag))
+	if isFarBehind != c.isFarBehind && c.config.OnLagChange != nil {
+		c.config.OnLagChange(isFarBehind)
+	}
+	c.isFarBehind = isFarBehind
 }
 
 // waitForConsensus reports whether downloads are postponed, and then schedules their start. A validator

@@ -22,11 +22,13 @@ func (c *catchUp) joinGroup(tip types.Height) bool {
 	return now >= group.readyTime
 }
 
-// fetchSharedBlock starts the download of height if other validators of this site need it too, and reports whether it did.
+// fetchSharedBlock starts the download of height if it is large or other validators of this site need it too, and reports whether it did.
 func (c *catchUp) fetchSharedBlock(height types.Height, maxBytes int64) bool {
 	key, now := objectKey{kind: sharedBlockObject, index: uint64(height)}, c.config.Loop.GetMonotonicTime()
-	if !c.shared.isEnabled() || c.failureCount > 0 || !c.shared.group.own.needsSoon(key, now) ||
-		!slices.ContainsFunc(c.shared.group.listMembers(key), func(entry member) bool { return entry.membership.tip < height }) {
+	if !c.shared.isEnabled() || c.failureCount > 0 || !c.shared.group.own.needsSoon(key, now) {
+		return false
+	}
+	if c.recentBlockBytes <= chunkBytes && !slices.ContainsFunc(c.shared.group.listMembers(key), func(entry member) bool { return entry.membership.tip < height }) {
 		return false
 	}
 	slot := &blockSlot{height: height}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,6 +27,7 @@ type tipDiscovery struct {
 
 	lastCommitTime    time.Duration
 	nextWideProbeTime time.Duration
+	linkProbeBudget   ratelimit.Bucket
 }
 
 // isSilent reports whether a commit is overdue.

@@ -99,6 +99,12 @@ type chunkRequest struct {
 
 func (m *chunkRequest) isBackground() bool { return m.downloadID&backgroundIDBit != 0 }
 
+// isForProof reports whether the answer is usually small.
+func (m *chunkRequest) isForProof() bool {
+	kind := m.key.kind
+	return kind == commitObject || kind == epochProofsObject || kind == historyProofObject || (kind == sharedBlockObject && m.chunkIndex == 0)
+}
+
 // chunkResponse answers a chunkRequest. An objectBytes of 0 means that the object is unavailable.
 type chunkResponse struct {
 	downloadID  uint32

@@ -77,10 +77,12 @@ type peer struct {
 	isOnMachine bool
 	// stallTime is how long shared downloads have stood still for the peer. They do not ask it until exclusionEndTime.
 	stallTime, exclusionEndTime time.Duration
+	exclusionCount              int
 
 	requestQueue
-	deferredCount   int
-	backgroundQueue requestQueue
+	deferredCount               int
+	backgroundQueue, proofQueue requestQueue
+	proofBudget                 ratelimit.Bucket
 	// Requests for pruned heights have their own queue, so that a silent archive delays no others.
 	archiveQueue  requestQueue
 	byteBudget    ratelimit.Bucket

@@ -20,6 +20,8 @@ const (
 	serveBurst = 100 * time.Millisecond
 	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
 	minRequestBytes = 64 << 10
+	// Each client gets proofBytesPerSecond of the small objects that precede a download without waiting for the uplink.
+	proofBytesPerSecond = 16 << 10
 	// The object cache holds encoded blocks between the requests for their chunks.
 	maxCachedObjects = 16
 	maxCachedBytes   = 32 << 20
@@ -88,8 +90,6 @@ func (s *server) readCommitCertificate(height types.Height) *types.SignedStateme
 type requestQueue struct {
 	requests      []*chunkRequest
 	isBeingServed bool
-	// busyEndTime is a second after its last large chunk.
-	busyEndTime time.Duration
 }
 
 func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
@@ -117,6 +117,8 @@ func (s *server) handleChunkRequest(client *peer, request *chunkRequest) {
 		queue = &client.archiveQueue
 	} else if request.isBackground() {
 		queue = &client.backgroundQueue
+	} else if request.isForProof() {
+		queue = &client.proofQueue
 	}
 	if len(queue.requests) >= maxQueuedRequests {
 		return
@@ -143,8 +145,11 @@ func (s *server) serveNextRequest(client *peer, queue *requestQueue) {
 		s.serveRequest(client, queue, request, func(int) {})
 		return
 	}
-	isSparse := s.config.Loop.GetMonotonicTime() >= queue.busyEndTime
-	s.uplink.requestTurn(client, request.isBackground(), isSparse, func() { s.serveRequest(client, queue, request, s.uplink.finishTurn) })
+	if now := s.config.Loop.GetMonotonicTime(); queue == &client.proofQueue && client.proofBudget.GetDelay(now, time.Second) == 0 {
+		s.serveRequest(client, queue, request, func(byteCount int) { client.proofBudget.Spend(now, ratelimit.GetCost(byteCount, proofBytesPerSecond)) })
+		return
+	}
+	s.uplink.requestTurn(client, request.isBackground(), func() { s.serveRequest(client, queue, request, s.uplink.finishTurn) })
 }
 
 // serveRequest answers request, passes the size of the answer to onSent, and continues with queue.
@@ -161,9 +166,7 @@ func (s *server) serveRequest(client *peer, queue *requestQueue, request *chunkR
 		}
 	}, func() {
 		s.peers.sendMessage(client, response)
-		if onSent(len(response.data)); len(response.data) >= minRequestBytes {
-			queue.busyEndTime = s.config.Loop.GetMonotonicTime() + time.Second
-		}
+		onSent(len(response.data))
 		if delay := s.spendBudgets(client, request, max(readBytes, int64(len(response.data)), minRequestBytes)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })
 		} else {

@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	// The requests to holders, and those to the members of other machines, each have a window. It starts at minSharedWindow
-	// chunks, and grows with each that arrives.
-	minSharedWindow, maxSharedWindow = 4, 16
+	// The requests to holders, and those to the members of other machines, each have a window. It grows with each chunk that
+	// arrives within maxChunkLatency, and shrinks with each other.
+	minSharedWindow, initialSharedWindow, maxSharedWindow = 2, 4, 16
+	maxChunkLatency                                       = 2 * time.Second
 	// Requests are made for the maxSharedLookahead chunks from the first missing one of an object.
 	maxSharedLookahead = 512
+	maxRefusalCount    = 8
 	// After a failure that no peer can be blamed for, objects come whole from single sources for a time.
 	unavailableSharingDelay = 5 * time.Second
 )
@@ -27,7 +29,8 @@ type sharedDownloader struct {
 	onChange func()
 
 	// objects holds the downloads in the order of their use, also the complete ones that members may still request.
-	objects      []*sharedDownload
+	objects []*sharedDownload
+	// windowGrowth is added to initialSharedWindow.
 	windowGrowth int
 	// resumeTime ends the time in which no shared download starts.
 	resumeTime time.Duration
@@ -75,6 +78,7 @@ const (
 type sharedRequest struct {
 	recipient *peer
 	route     route
+	sendTime  time.Duration
 }
 
 func (d *sharedDownload) isComplete() bool { return d.firstMissingIndex == len(d.chunks) }
@@ -172,7 +176,7 @@ func (s *sharedDownloader) isUsable(object *sharedDownload, candidate *peer, now
 }
 
 func (s *sharedDownloader) isHolder(object *sharedDownload, candidate *peer, now time.Duration) bool {
-	hasObject := candidate.claimedTip >= types.Height(object.key.index)
+	hasObject := candidate.claimedTip >= types.Height(object.key.index) && candidate.membership.snapshotHeight < types.Height(object.key.index)
 	if object.key.kind == snapshotObject {
 		// A peer keeps the snapshot open for this node when it offers a later one.
 		hasObject = (candidate.snapshotHeight == types.Height(object.key.index) && candidate.snapshotBytes == object.objectBytes) || slices.Contains(object.holders, candidate)
@@ -225,7 +229,7 @@ func (s *sharedDownloader) sendRequests() {
 }
 
 func (s *sharedDownloader) sendObjectRequests(object *sharedDownload, counts *requestCounts) {
-	now, window := s.config.Loop.GetMonotonicTime(), minSharedWindow+s.windowGrowth
+	now, window := s.config.Loop.GetMonotonicTime(), initialSharedWindow+s.windowGrowth
 	hasMachineHolder := slices.ContainsFunc(s.peers.list, func(candidate *peer) bool { return candidate.isOnMachine && s.isHolder(object, candidate, now) })
 	hasFreeHolder, chunks := true, object.listPendingChunks()
 	for offset := range chunks {
@@ -236,9 +240,9 @@ func (s *sharedDownloader) sendObjectRequests(object *sharedDownload, counts *re
 		if !chunk.isRouted {
 			chunk.relay, chunk.isRouted = selectRelay(s.config.Self, object.members, object.key, index), true
 		}
-		request := sharedRequest{chunk.relay.peer, siteRoute}
+		request := sharedRequest{recipient: chunk.relay.peer, route: siteRoute}
 		if hasMachineHolder || chunk.relay.peer == nil {
-			if request = (sharedRequest{nil, holderRoute}); hasFreeHolder && counts.byRoute[holderRoute] < window {
+			if request = (sharedRequest{route: holderRoute}); hasFreeHolder && counts.byRoute[holderRoute] < window {
 				request.recipient = s.selectHolder(object, func(candidate *peer) bool {
 					// A holder of a snapshot opens it for the first request, and may have removed it since its offer.
 					isOpening := object.key.kind == snapshotObject && counts.byPeer[candidate] > 0 && !slices.Contains(object.senders, candidate)
@@ -275,6 +279,7 @@ func (s *sharedDownloader) selectHolder(object *sharedDownload, isEligible func(
 }
 
 func (s *sharedDownloader) sendRequest(object *sharedDownload, index int, request sharedRequest) {
+	request.sendTime = s.config.Loop.GetMonotonicTime()
 	object.chunks[index].requests = append(object.chunks[index].requests, request)
 	s.peers.sendMessage(request.recipient, &chunkRequest{downloadID: object.id, key: object.key, chunkIndex: uint32(index)})
 }
@@ -293,7 +298,7 @@ func (s *sharedDownloader) handleChunk(sender *peer, response *chunkResponse) bo
 		s.handleRefusal(object, sender)
 		return true
 	}
-	if s.recordArrival(object, index, sender); !slices.Contains(object.senders, sender) {
+	if s.recordArrival(object, response, sender); !slices.Contains(object.senders, sender) {
 		object.senders = append(object.senders, sender)
 	}
 	if object.chunks[index] = (sharedChunk{data: response.data}); index == 0 {
@@ -305,7 +310,6 @@ func (s *sharedDownloader) handleChunk(sender *peer, response *chunkResponse) bo
 	for !object.isComplete() && object.chunks[object.firstMissingIndex].data != nil {
 		object.firstMissingIndex++
 	}
-	s.windowGrowth = min(s.windowGrowth+1, maxSharedWindow-minSharedWindow)
 	s.onChange()
 	if s.sendRequests(); object.isComplete() {
 		chunks := make([][]byte, len(object.chunks))
@@ -317,7 +321,8 @@ func (s *sharedDownloader) handleChunk(sender *peer, response *chunkResponse) bo
 	return true
 }
 
-// handleRefusal ends the download once no holder is left, or maxBlockFailures have refused, as those of release 0.5.0 do.
+// handleRefusal ends the download once no holder is left, or maxRefusalCount have refused and nobody has sent a chunk. A peer of release
+// 0.5.0 refuses every sharedBlockObject, and one that has installed a snapshot lacks the blocks below it.
 func (s *sharedDownloader) handleRefusal(object *sharedDownload, sender *peer) {
 	object.refusers = append(object.refusers, sender)
 	now, refusalCount := s.config.Loop.GetMonotonicTime(), 0
@@ -327,7 +332,7 @@ func (s *sharedDownloader) handleRefusal(object *sharedDownload, sender *peer) {
 		}
 	}
 	hasHolder := slices.ContainsFunc(s.peers.list, func(candidate *peer) bool { return s.isHolder(object, candidate, now) })
-	if (refusalCount > 0 && !hasHolder) || (refusalCount >= maxBlockFailures && object.key.kind == sharedBlockObject) {
+	if (refusalCount > 0 && !hasHolder) || (refusalCount >= maxRefusalCount && len(object.senders) == 0) {
 		s.failDownload(object, errUnavailable)
 		return
 	}

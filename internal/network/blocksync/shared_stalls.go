@@ -15,10 +15,12 @@ const (
 	// maxStallTime is what a holder may be charged in sum. Each further route adds as much, so the member next to a fault reacts first.
 	maxStallTime      = time.Second
 	maxHedgeDoublings = 4
-	// exclusionTime is how long a peer that was slower than a copy is not asked.
-	exclusionTime = 30 * time.Second
+	// A peer that was slower than a copy is not asked for minExclusionTime, which doubles each time. It may only have waited itself.
+	minExclusionTime      = time.Second
+	maxExclusionDoublings = 5
 	// A block fails after maxSharedDelay without a chunk. The few holders of a snapshot can all be faulty, so it fails once it is
-	// that far behind minSharedBytesPerSecond, if another is on offer. Each failure divides that rate by 4.
+	// that far behind minSharedBytesPerSecond, if another is on offer and the rest would take maxRemainingTime. Each failure divides that rate by 4.
+	maxRemainingTime        = 20 * time.Second
 	maxSharedDelay          = 5 * time.Second
 	minSharedBytesPerSecond = 2 << 20
 	maxSharedTimeoutCount   = 3
@@ -30,8 +32,16 @@ type stallMonitor struct {
 	// delay is how far the arrivals are behind their lowest rate.
 	delay                        time.Duration
 	timeoutCount, hedgeDoublings int
-	hedge                        sharedHedge
+	// latencies are those of the last large chunks from other machines.
+	latencies [4]time.Duration
+	// arrivalCount chunks have arrived since delay was last 0, at delayStartTime.
+	arrivalCount   int
+	delayStartTime time.Duration
+	hedge          sharedHedge
 }
+
+// getLatency returns the lowest of the recent latencies, which one slow peer cannot raise.
+func (m *stallMonitor) getLatency() time.Duration { return slices.Min(m.latencies[:]) }
 
 // sharedHedge is the second request for a chunk. object is nil if there is none.
 type sharedHedge struct {
@@ -52,7 +62,7 @@ func (s *sharedDownloader) startMonitor() {
 func (s *sharedDownloader) forgetStalls() {
 	s.monitor.timeoutCount, s.monitor.hedgeDoublings, s.windowGrowth = 0, 0, 0
 	for _, entry := range s.peers.list {
-		entry.stallTime = 0
+		entry.stallTime, entry.exclusionCount = 0, 0
 	}
 }
 
@@ -78,8 +88,16 @@ func (s *sharedDownloader) checkStalls() {
 	if !hasArrival {
 		chargeStall(front)
 	}
-	if monitor.delay += stallCheckInterval; monitor.delay <= maxSharedDelay {
+	now := s.config.Loop.GetMonotonicTime()
+	if monitor.delay == 0 {
+		monitor.arrivalCount, monitor.delayStartTime = 0, now
+	}
+	if monitor.delay += stallCheckInterval; monitor.delay <= maxSharedDelay+2*monitor.getLatency() {
 		s.hedgeStalledChunk(front)
+		return
+	}
+	if remainingCount := len(front.chunks) - front.firstMissingIndex; (now-monitor.delayStartTime)*time.Duration(remainingCount) < maxRemainingTime*time.Duration(monitor.arrivalCount) {
+		monitor.delay = 0
 		return
 	}
 	isExhausted := front.key.kind == sharedBlockObject || len(front.senders) == 0 || monitor.timeoutCount == maxSharedTimeoutCount
@@ -111,7 +129,7 @@ func (s *sharedDownloader) hedgeStalledChunk(object *sharedDownload) {
 	if monitor.hedge.object == object && now < monitor.hedge.endTime {
 		return
 	}
-	maxTime := maxStallTime << monitor.hedgeDoublings
+	maxTime := max(maxStallTime<<monitor.hedgeDoublings, 2*monitor.getLatency())
 	for offset, chunk := range object.listPendingChunks() {
 		if len(chunk.requests) == 0 || slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool {
 			return request.recipient.stallTime < maxTime*time.Duration(1+request.route)
@@ -123,32 +141,48 @@ func (s *sharedDownloader) hedgeStalledChunk(object *sharedDownload) {
 		}, nil)
 		if source != nil {
 			monitor.hedge = sharedHedge{object, object.firstMissingIndex + offset, now + maxTime}
-			s.sendRequest(object, monitor.hedge.index, sharedRequest{source, holderRoute})
+			s.sendRequest(object, monitor.hedge.index, sharedRequest{recipient: source, route: holderRoute})
 			return
 		}
 	}
 }
 
-// recordArrival precedes the removal of the requests for the chunk at index.
-func (s *sharedDownloader) recordArrival(object *sharedDownload, index int, sender *peer) {
+func (s *sharedDownloader) recordLatency(latency time.Duration) {
+	latencies := s.monitor.latencies[:]
+	copy(latencies[1:], latencies)
+	if latencies[0] = latency; latency <= maxChunkLatency {
+		s.windowGrowth = min(s.windowGrowth+1, maxSharedWindow-initialSharedWindow)
+	} else {
+		s.windowGrowth = max(s.windowGrowth-1, minSharedWindow-initialSharedWindow)
+	}
+}
+
+// recordArrival precedes the removal of the requests for the chunk of response.
+func (s *sharedDownloader) recordArrival(object *sharedDownload, response *chunkResponse, sender *peer) {
 	monitor := &s.monitor
 	monitor.hasArrival, monitor.delay = true, max(monitor.delay-ratelimit.GetCost(chunkBytes, minSharedBytesPerSecond)<<(2*monitor.timeoutCount), 0)
-	if object.key.kind == sharedBlockObject {
+	if monitor.arrivalCount++; object.key.kind == sharedBlockObject {
 		monitor.delay = 0
 	}
+	index := int(response.chunkIndex)
 	requests := object.chunks[index].requests
+	senderIndex := slices.IndexFunc(requests, func(request sharedRequest) bool { return request.recipient == sender })
+	if answered := requests[senderIndex]; answered.route != machineRoute && len(response.data) >= minRequestBytes {
+		s.recordLatency(s.config.Loop.GetMonotonicTime() - answered.sendTime)
+	}
 	if len(requests) == 1 {
 		return
 	}
 	if monitor.hedge.object == object && monitor.hedge.index == index {
 		monitor.hedge = sharedHedge{}
 	}
-	if requests[0].recipient == sender {
+	if senderIndex == 0 {
 		sender.stallTime, monitor.hedgeDoublings = 0, min(monitor.hedgeDoublings+1, maxHedgeDoublings)
 		return
 	}
-	for _, request := range requests[:slices.IndexFunc(requests, func(request sharedRequest) bool { return request.recipient == sender })] {
+	for _, request := range requests[:senderIndex] {
 		s.config.Logger.Debug("peer is too slow for shared downloads", "peer", request.recipient.id)
-		request.recipient.stallTime, request.recipient.exclusionEndTime = 0, s.config.Loop.GetMonotonicTime()+exclusionTime
+		slow := request.recipient
+		slow.exclusionEndTime, slow.exclusionCount = s.config.Loop.GetMonotonicTime()+minExclusionTime<<slow.exclusionCount, min(slow.exclusionCount+1, maxExclusionDoublings)
 	}
 }

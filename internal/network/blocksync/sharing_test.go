@@ -150,3 +150,49 @@ func TestMembersCatchUpFromHoldersOfTheLastRelease(t *testing.T) {
 	cluster.startReturningNodes()
 	cluster.waitForTip(5*time.Second, cluster.returning)
 }
+
+func TestNodeReportsThatItIsFarBehindUntilItIsNearTheTip(t *testing.T) {
+	cluster := newTestCluster(t, 1, 2, 2)
+	source := cluster.startNode(0, nil)
+	cluster.extendChain(2*farLag, source)
+	cluster.RunFor(time.Minute)
+	var node *testNode
+	var reports []bool
+	node = cluster.startNode(1, func(config *Config) {
+		config.OnLagChange = func(isFarBehind bool) {
+			if reports = append(reports, isFarBehind); isFarBehind != (node.getTip()+nearLag < source.getTip()) {
+				t.Errorf("isFarBehind is %t at height %d", isFarBehind, node.getTip())
+			}
+		}
+	})
+	node.HandleLinkUp(source.config.Self)
+	if cluster.waitUntil(probeInterval, "catch-up", node.isAtTip); !slices.Equal(reports, []bool{true, false}) {
+		t.Errorf("the reports are %v, expected true and then false", reports)
+	}
+}
+
+func TestSlowProofDoesNotSeparateAMemberFromItsSite(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 50_000, 1e9/8)
+	cluster.extendChain(3*minSnapshotLag, cluster.healthy...)
+	for first := 0; first < healthyCount; first += 2 {
+		cluster.healthy[first].saveSnapshot()
+		cluster.healthy[first+1].saveSnapshot()
+		cluster.extendChain(1, cluster.healthy...)
+	}
+	hasLostProof, heights := map[int]bool{}, map[uint64]bool{}
+	cluster.rewriteMessages(func(from, _ int, original message) message {
+		request, isRequest := original.(*chunkRequest)
+		if isRequest && request.key.kind == snapshotObject {
+			heights[request.key.index] = true
+		} else if isRequest && request.key.kind == commitObject && from > healthyCount+1 && !hasLostProof[from] {
+			hasLostProof[from] = true
+			return nil
+		}
+		return original
+	})
+	cluster.startReturningNodes()
+	if cluster.waitForTip(7*time.Second, cluster.returning); len(heights) != 1 {
+		t.Errorf("the site downloaded the snapshots %v, expected one", heights)
+	}
+}

@@ -33,8 +33,7 @@ const (
 	// A snapshot that is at least minSnapshotLag heights ahead is preferred to blocks with snapshotCostFactor times its bytes.
 	// It leaves those blocks to backfill, and the blocks of its own download to catch-up.
 	minSnapshotLag, snapshotCostFactor = 10, 2
-	// sizeProbeInterval separates the requests for the size of the chain's recent blocks.
-	sizeProbeInterval = 10 * time.Second
+	maxEarlyFailures                   = 3
 	// The offers are collected up to maxCollectionCount times, until half of the power has answered.
 	maxCollectionCount = 8
 	// proofRetryInterval separates the requests for a history proof to a peer that gave none.
@@ -52,14 +51,15 @@ type stateSync struct {
 	forks   *forkDetector
 
 	// unprovenHeight is that of the last snapshot that was not shown to extend the tip, or 0 after one that was.
-	unprovenHeight  atomic.Uint64
-	isActive        bool
-	hasFailed       bool
+	unprovenHeight atomic.Uint64
+	isActive       bool
+	// failureCount counts the attempts since the last success. One that got as far as the snapshot counts as maxEarlyFailures.
+	failureCount    int
 	isCollecting    bool
 	collectionCount int
-	// blockBytes is the size that a peer has claimed for a recent block, or 0. The next request for it follows sizeProbeTime.
-	blockBytes    int64
-	sizeProbeTime time.Duration
+	// blockBytes is the size that a peer has claimed for a recent block, or 0.
+	blockBytes int64
+	sizeProbe  *download
 	// targetTime is when the target last rose.
 	targetTime time.Duration
 	// height and download are those of the active snapshot. download is nil unless it is shared.
@@ -68,8 +68,9 @@ type stateSync struct {
 	// firstWaitEndTime bounds isWaitingForFirstSnapshot. It is 0 until the first offer.
 	firstWaitEndTime time.Duration
 	// startTip and startTime are those of the active download.
-	startTip  types.Height
-	startTime time.Duration
+	startTip          types.Height
+	startTime         time.Duration
+	suspensionEndTime time.Duration
 	// downloadLag is the number of block intervals that the last installed snapshot took. It becomes 0 once the node has
 	// caught up above downloadEndHeight, which the chain had reached by then. The target alone can be outdated.
 	downloadLag, downloadEndHeight types.Height
@@ -81,7 +82,7 @@ func (s *stateSync) isCatchUpSuspended() bool {
 	if s.local.getTip() == 0 {
 		return s.isWaitingForFirstSnapshot()
 	}
-	return s.isActive && !s.hasFailed && s.local.getTip() > s.startTip && s.config.Loop.GetMonotonicTime() < s.startTime+maxCatchUpSuspension+s.getEarnedTime()
+	return s.isActive && !s.hasFailed() && s.local.getTip() > s.startTip && s.config.Loop.GetMonotonicTime() < s.suspensionEndTime+s.getEarnedTime()
 }
 
 // getEarnedTime returns what the progress of the snapshot adds to the suspension of catch-up.
@@ -97,17 +98,23 @@ func (s *stateSync) getEarnedTime() time.Duration {
 // would need a history proof, which a peer of an earlier release never gives.
 func (s *stateSync) isWaitingForFirstSnapshot() bool {
 	now := s.config.Loop.GetMonotonicTime()
-	hasOffer := s.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.getSnapshotLag(entry) })
+	hasOffer := s.isActive || s.isCollecting || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.getSnapshotLag(entry) })
 	// Until the epoch proofs have given a target, there is no block to wait with.
 	if hasOffer && s.firstWaitEndTime == 0 && s.local.getTarget() > 0 {
 		s.firstWaitEndTime = now + maxFirstSnapshotWait
 	}
-	return hasOffer && !s.hasFailed && now < s.firstWaitEndTime+s.getEarnedTime()
+	return hasOffer && !s.hasFailed() && now < s.firstWaitEndTime+s.getEarnedTime()
 }
+
+// hasFailed forgives the first few sources that give no proof in time, because a busy uplink delays those too.
+func (s *stateSync) hasFailed() bool { return s.failureCount >= maxEarlyFailures }
 
 func (s *stateSync) beginStateSync() {
 	s.isActive, s.startTip, s.startTime = true, s.local.getTip(), s.config.Loop.GetMonotonicTime()
-	s.config.Loop.PostAfter(maxCatchUpSuspension, s.advanceSync)
+	if s.failureCount == 0 {
+		s.suspensionEndTime = s.startTime + maxCatchUpSuspension
+		s.config.Loop.PostAfter(maxCatchUpSuspension, s.advanceSync)
+	}
 }
 
 // collectSnapshotOffers asks all peers for their status, to find a recent snapshot and all of its holders. A node that has just
@@ -123,7 +130,8 @@ func (s *stateSync) collectSnapshotOffers() {
 				power += entry.power
 			}
 		}
-		if s.collectionCount++; 2*power < s.peers.validators.GetTotalPower() && len(s.peers.list) <= transport.MaxDirectFanout && s.collectionCount < maxCollectionCount {
+		lacksOffers := 2*power < s.peers.validators.GetTotalPower() && len(s.peers.list) <= transport.MaxDirectFanout
+		if s.collectionCount++; (lacksOffers || (s.blockBytes == 0 && s.downloads.isActive(s.sizeProbe))) && s.collectionCount < maxCollectionCount {
 			s.collectSnapshotOffers()
 			return
 		}
@@ -134,14 +142,10 @@ func (s *stateSync) collectSnapshotOffers() {
 
 // probeBlockSize requests only the first chunk of the target's block, which is small.
 func (s *stateSync) probeBlockSize() {
-	now, height := s.config.Loop.GetMonotonicTime(), s.local.getTarget()
-	if source := s.peers.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height }); source != nil && now >= s.sizeProbeTime {
-		s.sizeProbeTime = now + sizeProbeInterval
-		var probe *download
-		probe = s.downloads.startDownload(source, objectKey{kind: sharedBlockObject, index: uint64(height)}, 0, func([][]byte, error) {
-			if s.blockBytes = probe.claimedBytes; s.blockBytes == 0 {
-				s.sizeProbeTime = 0
-			}
+	height := s.local.getTarget()
+	if source := s.peers.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height }); source != nil && !s.downloads.isActive(s.sizeProbe) {
+		s.sizeProbe = s.downloads.startDownload(source, objectKey{kind: sharedBlockObject, index: uint64(height)}, 0, func([][]byte, error) {
+			s.blockBytes = max(s.sizeProbe.claimedBytes, s.blockBytes/2)
 			s.advanceSync()
 		})
 	}
@@ -204,7 +208,7 @@ func (s *stateSync) selectSnapshotSource() *peer {
 	selectHolder := func(height types.Height) *peer {
 		return s.peers.selectPeer(func(candidate *peer) bool { return candidate.snapshotHeight == height && isEligible(candidate) })
 	}
-	if s.hasFailed {
+	if s.hasFailed() {
 		sampleCount = 1
 	} else if height := s.shared.group.findGroupSnapshot(func(height types.Height) bool { return selectHolder(height) != nil }); height > 0 {
 		return selectHolder(height)
@@ -319,6 +323,9 @@ func (s *stateSync) fetchSnapshot(source *peer, proof *commitProof, snapshotByte
 		return err
 	}
 	finish := func(isValid bool) {
+		if !isValid {
+			s.failureCount = maxEarlyFailures
+		}
 		if !isValid || proof.getHeight() <= s.local.getTip() || s.catchUp.hasRefusedBlock {
 			s.finishStateSync(source, isValid)
 			return
@@ -374,7 +381,10 @@ func (s *stateSync) finishStateSync(source *peer, isSuccessful bool) {
 	}
 	s.shared.group.own.snapshotEndTime = 0
 	s.shared.removeDownload(s.download)
-	s.isActive, s.hasFailed, s.height, s.download, source.snapshotHeight = false, !isSuccessful, 0, nil, 0
+	s.isActive, s.height, s.download, source.snapshotHeight = false, 0, nil, 0
+	if s.failureCount++; isSuccessful {
+		s.failureCount = 0
+	}
 	s.advanceSync()
 }
 

@@ -84,6 +84,8 @@ type Config struct {
 	GetSpareShare func() float64
 	// IsOnMachine and IsAtSite, if set, report whether a peer is linked and that near. They are thread-safe.
 	IsOnMachine, IsAtSite func(transport.PeerID) bool
+	// OnLagChange, if set, is told when the node falls too far behind to check live bundles, and when it is near the tip again.
+	OnLagChange func(isFarBehind bool)
 	// GetPrunableHeight, if set, returns the height up to which the store will be pruned once the archive has been verified.
 	GetPrunableHeight func() types.Height
 
@@ -181,6 +183,7 @@ func newComponents(shared *services) *Syncer {
 		s.epochs.advanceEpochProofs()
 		s.stateSync.advanceStateSync()
 		s.catchUp.advanceCatchUp()
+		s.catchUp.reportLag()
 	}
 	return s
 }
@@ -284,6 +287,18 @@ func (s *Syncer) ReportPeerTip(peerID transport.PeerID, height types.Height) {
 	s.config.Loop.TryPost(func() {
 		if source := s.peers.getPeer(peerID); source != nil {
 			s.discovery.handleHint(source, height)
+		}
+	})
+}
+
+// HandleLinkUp asks a new peer for its status while the last block is farLag intervals old, so that a node that has just started learns its lag at once.
+func (s *Syncer) HandleLinkUp(peerID transport.PeerID) {
+	s.config.Loop.TryPost(func() {
+		view := s.config.GetView()
+		isOld := s.config.Loop.GetWallTime() > view.Context.ParentTime+types.Time(farLag*view.Parameters.BlockIntervalMs)
+		if source := s.peers.getPeer(peerID); source != nil && isOld &&
+			s.discovery.linkProbeBudget.TrySpend(s.config.Loop.GetMonotonicTime(), probeInterval/wideProbeFanout, probeInterval) {
+			s.peers.sendMessage(source, &statusRequest{})
 		}
 	})
 }

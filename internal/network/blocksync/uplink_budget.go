@@ -59,21 +59,17 @@ type uplinkBudget struct {
 	cancelTimer                                 func()
 }
 
-// requestTurn calls serve, possibly at once, which must be followed by finishTurn. A client that isSparse has had no large chunk
-// lately, and goes first, so that the small objects which precede a download are prompt.
-func (b *uplinkBudget) requestTurn(client *peer, isBackground, isSparse bool, serve func()) {
+// requestTurn calls serve, possibly at once, which must be followed by finishTurn.
+func (b *uplinkBudget) requestTurn(client *peer, isBackground bool, serve func()) {
 	if now := b.config.Loop.GetMonotonicTime(); now >= b.idleTime {
 		roundTrip, _ := b.config.Network.GetRoundTrip(client.id)
 		roundTrip = min(max(roundTrip, minStartRoundTrip), maxStartRoundTrip)
 		b.bytesPerSecond = chunkBytes / (roundTrip + transport.GetSlowStartTime(chunkBytes, roundTrip)).Seconds()
 		b.isSlowStart, b.idleTime = true, now+uplinkIdleTimeout
 	}
-	switch {
-	case isBackground:
+	if isBackground {
 		b.backgroundTurns = append(b.backgroundTurns, serve)
-	case isSparse:
-		b.catchUpTurns = slices.Insert(b.catchUpTurns, 0, serve)
-	default:
+	} else {
 		b.catchUpTurns = append(b.catchUpTurns, serve)
 	}
 	b.grantTurns()

@@ -49,6 +49,15 @@ func (o *Overlay) Retire() {
 	})
 }
 
+// SetDetached takes this node out of every tree, or puts it back. A node that is far behind can neither check nor use live bundles: as a
+// root it would keep them from its site, and as a child it would receive them twice, the second time in their blocks.
+func (o *Overlay) SetDetached(isDetached bool) {
+	o.config.Loop.Post(func() {
+		o.isDetached = isDetached
+		o.updateTopology()
+	})
+}
+
 // canBeParent orders the validators so that no cycle can form: first those that keep up, and then those that lag, each by rank.
 func canBeParent(parentRank int, isParentLagging bool, childRank int, isChildLagging bool) bool {
 	if isParentLagging != isChildLagging {

@@ -101,7 +101,7 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 			}
 		}
 	}
-	if ownRank < 0 {
+	if ownRank < 0 || o.isDetached {
 		return
 	}
 	var isFull bool

@@ -99,6 +99,7 @@ type Overlay struct {
 	peers       []*peer
 	peerIndexes map[transport.PeerID]*peer
 
+	isDetached        bool
 	isUpdateScheduled bool
 	nextUpdateTime    time.Duration
 	lagEndTime        time.Duration
@@ -235,7 +236,7 @@ func (o *Overlay) updateTopology() {
 		each.roundTrip, each.isConnected = o.config.Network.GetRoundTrip(each.id)
 	}
 	o.forgetUnlinkedPeers(now)
-	previous, next := o.GetTopology(), &Topology{SiteRoundTrip: o.getSiteRoundTrip(), IsLagging: now < o.lagEndTime}
+	previous, next := o.GetTopology(), &Topology{SiteRoundTrip: o.getSiteRoundTrip(), IsLagging: now < o.lagEndTime || o.isDetached}
 	classes := o.listDistanceClasses(next.SiteRoundTrip)
 	for tree := range Tree(TreeCount) {
 		o.selectNeighbours(next, tree, now)

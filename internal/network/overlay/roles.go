@@ -58,8 +58,10 @@ func (o *Overlay) handleRefusal(id transport.PeerID, trees TreeSet) {
 // refuseClaimant tells claimant of the trees in which it has claimed in vain to be a child.
 func (o *Overlay) refuseClaimant(claimant *peer, topology *Topology) {
 	var refused TreeSet
+	// Any other claimant leaves a detached parent when it hears of its lag.
+	isDetachedParent := o.isDetached && claimant.received.isLagging
 	for tree := range Tree(TreeCount) {
-		if claimant.received.childTrees.Contains(tree) && topology.fullTrees.Contains(tree) && !slices.Contains(topology.Children[tree], claimant.id) {
+		if claimant.received.childTrees.Contains(tree) && (topology.fullTrees.Contains(tree) || isDetachedParent) && !slices.Contains(topology.Children[tree], claimant.id) {
 			refused.Add(tree)
 		}
 	}

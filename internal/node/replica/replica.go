@@ -217,7 +217,7 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 		return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)
 	}
 	config.StageSnapshot, config.InstallSnapshot = r.stageSnapshot, r.installSnapshot
-	config.IsOnMachine, config.IsAtSite = r.Overlay.IsOnMachine, r.Overlay.IsAtSite
+	config.IsOnMachine, config.IsAtSite, config.OnLagChange = r.Overlay.IsOnMachine, r.Overlay.IsAtSite, r.Overlay.SetDetached
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
 		r.postStep(func() { r.recordConfirm(height, certificate) })
 	}
@@ -266,7 +266,9 @@ func (r *Replica) handleConsensusMessage(peer transport.PeerID, payload []byte) 
 
 // HandleLinkChange reports that the link to peer went up or down.
 func (r *Replica) HandleLinkChange(peer transport.PeerID, isUp bool) {
-	r.Overlay.HandleLinkChange(peer, isUp)
+	if r.Overlay.HandleLinkChange(peer, isUp); isUp {
+		r.Syncer.HandleLinkUp(peer)
+	}
 	r.loop.TryPost(func() {
 		if isUp {
 			r.confirmRepair.resetBackoff()
