@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -26,6 +25,7 @@ type forwarder struct {
 	queues    []*submissionQueue
 	byteCount int
 
+	pacer                         pacer
 	isScheduled, isRetryScheduled bool
 	nextPassTime                  time.Duration
 	// echoTime is the smoothed time that a bundle takes to come back down its tree.
@@ -159,15 +159,9 @@ func (m *Mempool) scheduleForwarding() {
 func (m *Mempool) forwardBundles() {
 	m.forwarder.isScheduled, m.forwarder.nextPassTime = false, m.getNow()+forwardInterval
 	topology := m.config.Overlay.GetTopology()
-	var freeTrees overlay.TreeSet
-	for tree, roots := range topology.PlausibleRoots {
-		if !m.countBusyLinks(roots, transport.Mempool).isBlocked() {
-			freeTrees.Add(overlay.Tree(tree))
-		}
-	}
+	freeTrees := m.findFreeTrees(topology)
 	var selected [overlay.TreeCount][]broadcast.Bundle
-	// A pass is short, so that a slow link becomes busy before it is given a backlog.
-	queues, maxPassBytes := m.forwarder.queues, m.getBufferUnit()/limits.ForwardPassesPerUnit
+	queues, maxPassBytes := m.forwarder.queues, m.getPassBytes()
 	for passBytes, idleCount := 0, 0; passBytes < maxPassBytes && idleCount < len(queues); queues = append(queues[1:], queues[0]) {
 		idleCount++
 		for endBytes := passBytes + turnBytes; passBytes < endBytes; idleCount = 0 {
@@ -181,6 +175,7 @@ func (m *Mempool) forwardBundles() {
 				selected[tree] = append(selected[tree], next.getEncoded())
 			}
 			passBytes += len(next.Bytes)
+			m.forwarder.pacer.takenRate.addBytes(m.getNow(), len(next.Bytes))
 		}
 	}
 	m.forwarder.queues = queues

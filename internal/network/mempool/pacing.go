@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
@@ -19,10 +20,11 @@ const (
 	minPacedBytes = 8 << 10
 	pacedJobTime  = 30 * time.Millisecond
 	// A share can always have minWindowBytes on the way to the roots.
-	minWindowBytes = 32 << 10
+	minWindowBytes = 16 << 10
 )
 
-// pacer keeps the backlog of a root with a slow uplink in its inbox, where no proposer sees it, and out of its send queues.
+// pacer keeps the backlog of a root with a slow uplink in its inbox, and that of an entry node unsent. There no proposer
+// sees it, and no vote waits behind it.
 type pacer struct {
 	pacedUntil, drainEndTime time.Duration
 	isPollScheduled          bool
@@ -42,6 +44,8 @@ func (p *pacer) addSample(now time.Duration, isBusy bool) (isSlow bool) {
 	return busyTime > 0 && p.excessTime == slowExcessTime
 }
 
+func (p *pacer) getPacedBytes() int { return p.takenRate.getRate() / int(time.Second/pacedJobTime) }
+
 // rateMeter measures bytes a second.
 type rateMeter struct {
 	// byteCount is that since startTime, and bytesPerSecond the rate of the period of at least a second before.
@@ -59,9 +63,9 @@ func (r *rateMeter) addBytes(now time.Duration, byteCount int) {
 // getRate returns the bytes of the last second, which may be incomplete.
 func (r *rateMeter) getRate() int { return max(r.bytesPerSecond, r.byteCount) }
 
-// isWindowFull reports whether the links are slow, and the roots already hold a second of the deliveries for queue.
+// isWindowFull reports whether the links are slow, and the roots already hold half a second of the deliveries for queue.
 func (m *Mempool) isWindowFull(queue *submissionQueue) bool {
-	return queue.inFlightBytes >= max(minWindowBytes, queue.echoRate.getRate()) && m.config.Broadcast.AreLinksSlow()
+	return queue.inFlightBytes >= max(minWindowBytes, queue.echoRate.getRate()/2) && m.config.Broadcast.AreLinksSlow()
 }
 
 // getJobBytes returns the size of the next verification job, or 0 if none may start.
@@ -73,7 +77,7 @@ func (m *Mempool) getJobBytes() int {
 	case m.inbox.jobCount > 0:
 		return 0
 	}
-	return min(jobBytes, max(minPacedBytes, m.pacer.takenRate.getRate()/int(time.Second/pacedJobTime)))
+	return min(jobBytes, max(minPacedBytes, m.pacer.getPacedBytes()))
 }
 
 // busyLinks counts the links to some peers. Only those to other machines use the uplink.
@@ -115,19 +119,13 @@ func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.
 		if links.isUplinkBusy() {
 			m.pacer.drainEndTime = m.getNow() + maxDrainTime
 		}
-		isDraining := links.busyRemoteCount > 0 && m.getNow() < m.pacer.drainEndTime && m.config.Broadcast.AreLinksSlow()
+		isDraining := m.isDraining(&m.pacer, links)
 		if isDraining || links.isBlocked() {
 			blocked.Add(tree)
 		}
 		isUplinkBusy = isUplinkBusy || isDraining || links.isUplinkBusy()
 	}
-	if m.pacer.addSample(m.getNow(), isUplinkBusy) {
-		m.pacer.pacedUntil = m.getNow() + limits.SlowLinkPeriod
-		// The queues of a node that lacks processor time say nothing about the links.
-		if !topology.IsLagging {
-			m.config.Broadcast.ReportSlowUplink()
-		}
-	}
+	m.sampleUplink(&m.pacer, isUplinkBusy, topology)
 	if blocked != 0 && !m.pacer.isPollScheduled {
 		m.pacer.isPollScheduled = true
 		m.postLockedAfter(forwardInterval, func() {
@@ -136,4 +134,56 @@ func (m *Mempool) findBlockedTrees(topology *overlay.Topology) (blocked overlay.
 		})
 	}
 	return blocked
+}
+
+// getPassBytes returns the size of a forwarding pass, which is short so that a slow link becomes busy before it is given a backlog.
+func (m *Mempool) getPassBytes() int {
+	passBytes := m.getBufferUnit() / limits.ForwardPassesPerUnit
+	if m.getNow() < m.forwarder.pacer.pacedUntil || m.config.Broadcast.AreLinksSlow() {
+		return min(passBytes, max(m.forwarder.pacer.getPacedBytes(), 1))
+	}
+	return passBytes
+}
+
+// findFreeTrees returns the trees whose roots can take more of this entry node's bundles. On a slow uplink a tree waits for
+// its last root. Otherwise a proposer at this site would name bundles that the other sites still lack.
+func (m *Mempool) findFreeTrees(topology *overlay.Topology) (free overlay.TreeSet) {
+	var allRoots []transport.PeerID
+	pacer, isDraining := &m.forwarder.pacer, false
+	for tree, roots := range topology.PlausibleRoots {
+		links := m.countBusyLinks(roots, transport.Mempool)
+		if m.isDraining(pacer, links) {
+			isDraining = true
+		} else if !links.isBlocked() {
+			free.Add(overlay.Tree(tree))
+		}
+		for _, root := range roots {
+			if !slices.Contains(allRoots, root) {
+				allRoots = append(allRoots, root)
+			}
+		}
+	}
+	// Paused or faulty roots can be most of one tree's, so only the links of all trees show the uplink.
+	all := m.countBusyLinks(allRoots, transport.Mempool)
+	isUplinkBusy := all.busyRemoteCount >= 2 && 2*all.busyRemoteCount > all.remoteCount
+	if isUplinkBusy {
+		pacer.drainEndTime = m.getNow() + maxDrainTime
+	}
+	m.sampleUplink(pacer, isUplinkBusy || isDraining, topology)
+	return free
+}
+
+// isDraining reports whether a slow uplink was lately busy, and one of links still is.
+func (m *Mempool) isDraining(p *pacer, links busyLinks) bool {
+	return links.busyRemoteCount > 0 && m.getNow() < p.drainEndTime && m.config.Broadcast.AreLinksSlow()
+}
+
+func (m *Mempool) sampleUplink(p *pacer, isBusy bool, topology *overlay.Topology) {
+	if p.addSample(m.getNow(), isBusy) {
+		p.pacedUntil = m.getNow() + limits.SlowLinkPeriod
+		// The queues of a node that lacks processor time say nothing about the links.
+		if !topology.IsLagging {
+			m.config.Broadcast.ReportSlowUplink()
+		}
+	}
 }

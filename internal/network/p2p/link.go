@@ -43,9 +43,10 @@ type link struct {
 
 	sendTime, receiveTime messageTime
 
-	mutex     sync.Mutex
-	queues    sendQueues
-	isWriting bool
+	mutex       sync.Mutex
+	queues      sendQueues
+	isWriting   bool
+	kernelQueue kernelQueue
 }
 
 // isOpen accepts a nil receiver.

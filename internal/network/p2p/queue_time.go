@@ -6,9 +6,16 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
+const (
+	kernelReadInterval = 10 * time.Millisecond
+	// A new congestion window sends maxUnsentBytes in slowStartRoundTrips.
+	slowStartRoundTrips, minSlowStartTime = 3, 100 * time.Millisecond
+)
+
 var _ transport.QueueingNetwork = (*Network)(nil)
 
-// GetQueueTime implements transport.QueueingNetwork.
+// GetQueueTime implements transport.QueueingNetwork. The sockets of one slow uplink can hide seconds of data, so the wait in the kernel
+// counts too. While the kernel has nothing to send, a message waits for a processor and not for the link, and that does not count.
 func (n *Network) GetQueueTime(peer transport.PeerID, channel transport.Channel) time.Duration {
 	link := n.getLink(peer)
 	if link == nil {
@@ -16,8 +23,48 @@ func (n *Network) GetQueueTime(peer transport.PeerID, channel transport.Channel)
 	}
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	if queue := &link.queues[channel]; len(queue.messages) > 0 {
-		return time.Since(queue.occupiedTime)
+	queue, kernel := &link.queues[channel], &link.kernelQueue
+	if now := time.Since(processStartTime); now >= kernel.readTime+kernelReadInterval || len(queue.messages) > 0 {
+		link.readKernelQueue(now)
 	}
-	return 0
+	if canReadUnsentBytes && kernel.sentBytes >= kernel.markedBytes {
+		return 0
+	}
+	var queueTime time.Duration
+	if len(queue.messages) > 0 {
+		queueTime = time.Since(queue.occupiedTime)
+	}
+	return max(queueTime, link.getKernelQueueTime())
+}
+
+// kernelQueue follows the written bytes that the kernel has not sent. Its times count from processStartTime.
+type kernelQueue struct {
+	// The first markedBytes had been written by markTime, and sentBytes had left at readTime. The mark moves once it has left.
+	markedBytes, sentBytes int64
+	markTime, readTime     time.Duration
+}
+
+// readKernelQueue requires l.mutex. It makes no system call for an idle link.
+func (l *link) readKernelQueue(now time.Duration) {
+	kernel := &l.kernelQueue
+	if l.socket.unsent.writtenBytes.Load() == kernel.sentBytes {
+		return
+	}
+	unsentBytes := l.socket.readUnsentBytes()
+	writtenBytes := l.socket.unsent.writtenBytes.Load()
+	if kernel.sentBytes, kernel.readTime = writtenBytes-int64(unsentBytes), now; kernel.sentBytes >= kernel.markedBytes {
+		kernel.markedBytes, kernel.markTime = writtenBytes, time.Duration(l.sendTime.Load())
+	}
+}
+
+// getKernelQueueTime returns how long the marked bytes have waited, less a slow start unless the socket is slow. It requires l.mutex.
+func (l *link) getKernelQueueTime() time.Duration {
+	if l.kernelQueue.sentBytes >= l.kernelQueue.markedBytes {
+		return 0
+	}
+	waitTime := time.Since(processStartTime) - l.kernelQueue.markTime
+	if l.socket.unsent.isSlow.Load() {
+		return waitTime
+	}
+	return max(waitTime-max(slowStartRoundTrips*l.roundTrip.getLowest(), minSlowStartTime), 0)
 }

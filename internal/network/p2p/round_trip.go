@@ -28,6 +28,12 @@ func (e *roundTripEstimate) addSample(sample time.Duration) {
 	}
 }
 
+func (e *roundTripEstimate) getLowest() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.lowest
+}
+
 // GetRoundTrip implements transport.Network. It sends nothing.
 func (n *Network) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
 	link := n.getLink(peer)

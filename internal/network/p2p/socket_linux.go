@@ -15,6 +15,7 @@ const (
 	// tcpRTOMaxMilliseconds is the socket option TCP_RTO_MAX_MS of Linux 6.15.
 	tcpRTOMaxMilliseconds   = 44
 	maxRetransmissionPeriod = time.Second
+	canReadUnsentBytes      = true
 )
 
 func (s *socket) setOptions(deadLinkTimeout, roundTrip time.Duration) error {
@@ -33,7 +34,7 @@ func (s *socket) setOptions(deadLinkTimeout, roundTrip time.Duration) error {
 
 func (s *socket) setUnsentLimit() {
 	limit := maxUnsentBytes
-	if s.unsent.isSlow {
+	if s.unsent.isSlow.Load() {
 		limit = maxSlowUnsentBytes
 	}
 	_ = s.raw.Control(func(descriptor uintptr) { // The next write reports a closed socket.
@@ -89,10 +90,9 @@ func (s *socket) fillReadBuffer() error {
 func (s *socket) writeAll(data []byte) error {
 	var writeErr error
 	flags := uintptr(unix.MSG_NOSIGNAL)
-	if s.unsent.isSlow {
+	if s.unsent.isSlow.Load() {
 		flags |= unix.MSG_EOR // Otherwise the kernel extends its last segment to 64 KiB, whatever the limit.
 	}
-	s.unsent.writtenBytes += int64(len(data))
 	err := s.raw.Write(func(descriptor uintptr) bool {
 		for len(data) > 0 {
 			byteCount, errno := transferBytes(unix.SYS_SENDTO, descriptor, data, flags)
@@ -104,6 +104,7 @@ func (s *socket) writeAll(data []byte) error {
 				break
 			}
 			data = data[byteCount:]
+			s.unsent.writtenBytes.Add(int64(byteCount))
 		}
 		return true
 	})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
 
@@ -64,4 +65,29 @@ func TestKeepAliveHasTheDeadLinkTimeoutForItsAnswer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestQueueTimeCountsTheWaitForTheLinkAndNotForTheWriter(t *testing.T) {
+	listener := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	connection := chaintest.Must(net.Dial("tcp", listener.Addr().String()))
+	defer connection.Close()
+	// The link has no writer goroutine, as in a process without processor time.
+	sender := &link{socket: chaintest.Must(newSocket(connection, 0, time.Minute))}
+	network := &Network{links: map[transport.PeerID]*link{{}: sender}}
+	sender.queues[transport.Broadcast].push(make([]byte, 1), 1<<10)
+	sender.queues[transport.Broadcast].occupiedTime = time.Now().Add(-time.Second)
+	if queueTime := network.GetQueueTime(transport.PeerID{}, transport.Broadcast); queueTime != 0 {
+		t.Errorf("the queue time is %v while the kernel has nothing to send, expected 0", queueTime)
+	}
+	// The peer reads nothing, so its window closes.
+	sender.sendTime.markNow()
+	for err := error(nil); err == nil || sender.socket.readUnsentBytes() < maxUnsentBytes/4; {
+		_ = connection.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+		_, err = sender.socket.Write(make([]byte, 1024))
+	}
+	if queueTime := network.GetQueueTime(transport.PeerID{}, transport.Broadcast); queueTime < time.Second {
+		t.Errorf("the queue time is %v behind unsent bytes, expected at least 1 s", queueTime)
+	}
+	waitUntil(t, "a channel with an empty queue shows the wait in the kernel", func() bool { return network.GetQueueTime(transport.PeerID{}, transport.Mempool) > 0 })
 }

@@ -33,6 +33,8 @@ func (s *socket) writeAll(data []byte) error {
 
 func (*socket) setUnsentLimit() {}
 
+const canReadUnsentBytes = false
+
 func (*socket) readUnsentBytes() int { return 0 }
 
 func (*socket) readMinRoundTrip() (time.Duration, bool) { return 0, false }

@@ -1,6 +1,9 @@
 package p2p
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// A socket is slow once written bytes have stayed unsent in the kernel for maxUnsentTime, which exceeds a slow start between
@@ -16,30 +19,33 @@ const (
 
 // unsentMonitor detects a slow socket.
 type unsentMonitor struct {
+	// writtenBytes and isSlow may be read without the socket's writeMutex.
+	writtenBytes atomic.Int64
+	isSlow       atomic.Bool
 	// sampledBytes is writtenBytes at sampleTime.
-	writtenBytes, sampledBytes int64
-	sampleTime, slowEndTime    time.Time
-	isSlow                     bool
+	sampledBytes            int64
+	sampleTime, slowEndTime time.Time
 }
 
 // addSample takes the written bytes that the kernel has not sent, at least maxUnsentTime after the last sample.
 func (m *unsentMonitor) addSample(now time.Time, unsentBytes int) {
-	if m.writtenBytes-int64(unsentBytes) < m.sampledBytes {
+	if m.writtenBytes.Load()-int64(unsentBytes) < m.sampledBytes {
 		m.slowEndTime = now.Add(slowSocketPeriod)
 	}
-	m.sampledBytes, m.sampleTime, m.isSlow = m.writtenBytes, now, now.Before(m.slowEndTime)
+	m.sampledBytes, m.sampleTime = m.writtenBytes.Load(), now
+	m.isSlow.Store(now.Before(m.slowEndTime))
 }
 
 // prepareWrite adapts the kernel's limit to the socket's speed, and returns the most bytes for the next write.
 func (s *socket) prepareWrite() int {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if now, wasSlow := time.Now(), s.unsent.isSlow; now.Sub(s.unsent.sampleTime) >= maxUnsentTime {
-		if s.unsent.addSample(now, s.readUnsentBytes()); s.unsent.isSlow != wasSlow {
+	if now, wasSlow := time.Now(), s.unsent.isSlow.Load(); now.Sub(s.unsent.sampleTime) >= maxUnsentTime {
+		if s.unsent.addSample(now, s.readUnsentBytes()); s.unsent.isSlow.Load() != wasSlow {
 			s.setUnsentLimit()
 		}
 	}
-	if s.unsent.isSlow {
+	if s.unsent.isSlow.Load() {
 		return maxSlowWriteBytes
 	}
 	return maxWriteBytes

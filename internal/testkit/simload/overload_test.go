@@ -56,3 +56,16 @@ func TestShortIntervalsOverLongDistancesDoNotShrinkTheBlocks(t *testing.T) {
 		t.Errorf("expected a p99 of at most %v:\n%v", maxLatency, report)
 	}
 }
+
+// Each site is one machine, so only the entry nodes use the uplinks, which carry about 35,000 transfers a second.
+func TestOverloadOfTheEntryNodesLinksCostsOnlyTheExcess(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const capacity = 35_000
+	topology := simnet.NewRegionalTopology()
+	topology.UplinkBytesPerSecond, topology.MaxUplinkDelay = 10e6/8, 50*time.Millisecond
+	cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: 16, ValidatorsPerMachine: 4, SpreadsFirms: true, BlockInterval: time.Second}))
+	report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 45_000, TransfersPerBatch: 100, KeepsBacklog: true, WarmUp: time.Second, Duration: 12 * time.Second}))
+	if report.GetGoodput() < 0.65*capacity {
+		t.Errorf("expected 65%% of %d transfers a second:\n%v", capacity, report)
+	}
+}
