@@ -14,10 +14,9 @@ const retainedHeightCount = 2
 func (c *catchUp) joinGroup(tip types.Height) bool {
 	group, target, now := c.shared.group, c.local.getTarget(), c.config.Loop.GetMonotonicTime()
 	if isMember := now < group.own.catchUpEndTime; target > tip+maxStreamedLag || (isMember && target > tip) {
-		if !isMember {
-			c.shared.forgetStalls()
-		}
 		group.announceCatchUp(tip)
+	} else if isMember && len(c.slots) == 0 {
+		c.shared.forgetStalls()
 	}
 	return now >= group.readyTime
 }

@@ -30,6 +30,13 @@ func (m *membership) isActive(now time.Duration) bool {
 	return now < max(m.catchUpEndTime, m.snapshotEndTime)
 }
 
+func (m *membership) setSnapshot(height types.Height, now time.Duration) {
+	if height != m.snapshotHeight {
+		m.catchUpEndTime = 0
+	}
+	m.snapshotHeight, m.snapshotEndTime = height, now+noticeLifetime
+}
+
 // needsSoon reports whether the node will download the object with key, or has it already.
 func (m *membership) needsSoon(key objectKey, now time.Duration) bool {
 	if key.kind == snapshotObject {
@@ -58,11 +65,11 @@ func (g *sharingGroup) announceCatchUp(tip types.Height) {
 	}
 }
 
-// announceSnapshot starts or renews this node's membership for the snapshot of height, and ends that for blocks.
+// announceSnapshot starts or renews this node's membership for the snapshot of height. Its start ends that for blocks.
 func (g *sharingGroup) announceSnapshot(height types.Height) {
 	now := g.config.Loop.GetMonotonicTime()
 	if height != g.own.snapshotHeight || now >= g.own.snapshotEndTime-noticeLifetime+noticeInterval {
-		g.own.snapshotHeight, g.own.snapshotEndTime, g.own.catchUpEndTime = height, now+noticeLifetime, 0
+		g.own.setSnapshot(height, now)
 		g.sendNotices(objectKey{kind: snapshotNoticeObject, index: uint64(height)})
 	}
 }
@@ -95,7 +102,7 @@ func (g *sharingGroup) handleNotice(sender *peer, key objectKey) {
 		member.tip, member.catchUpEndTime = height, now+noticeLifetime
 	} else {
 		isNew = now >= member.snapshotEndTime
-		member.snapshotHeight, member.snapshotEndTime, member.catchUpEndTime = height, now+noticeLifetime, 0
+		member.setSnapshot(height, now)
 	}
 	if isNew && now < g.own.snapshotEndTime {
 		g.sendNotice(sender, objectKey{kind: snapshotNoticeObject, index: uint64(g.own.snapshotHeight)})

@@ -196,3 +196,20 @@ func TestSlowProofDoesNotSeparateAMemberFromItsSite(t *testing.T) {
 		t.Errorf("the site downloaded the snapshots %v, expected one", heights)
 	}
 }
+
+// Catch-up runs beside each attempt after the first, and must not reset what the earlier attempts have learnt of the link.
+func TestStateSyncEndsBehindASlowLinkAmongDifferentOffers(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster, topology := newTestCluster(t, 1, 4, 300_000), simnet.NewLocalTopology()
+	topology.UplinkBytesPerSecond = 1e6 / 8
+	cluster.network, cluster.rowCount = cluster.NewNetworkOn(topology), 0
+	sources := cluster.startNodes(3)
+	cluster.extendChain(2*DefaultStateSyncLag, sources...)
+	for _, source := range sources {
+		source.saveSnapshot()
+		cluster.extendChain(1, sources...)
+	}
+	cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject || key.kind == sharedBlockObject })
+	node := cluster.startLocatedNode(3, simnet.Location{Machine: 1})
+	cluster.waitUntil(3*time.Minute, "state sync", func() bool { return node.installCount > 0 })
+}

@@ -177,7 +177,7 @@ func (s *stateSync) lacksEpochProofOfSnapshot(source *peer) bool {
 
 func (s *stateSync) advanceStateSync() {
 	if tip := s.local.getTip(); tip > s.downloadEndHeight && s.local.getTarget() <= tip {
-		s.downloadLag = 0
+		s.downloadLag, s.failureCount = 0, 0
 	}
 	if s.height > 0 {
 		s.shared.group.announceSnapshot(s.height)

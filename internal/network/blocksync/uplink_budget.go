@@ -36,7 +36,7 @@ type rateControl struct {
 var (
 	urgentControl     = rateControl{maxQueueDelay: 75 * time.Millisecond, probeInterval: 50 * time.Millisecond, increaseFactor: 1.25, decreaseFactor: 0.8}
 	catchUpControl    = rateControl{maxQueueDelay: 25 * time.Millisecond, probeInterval: 50 * time.Millisecond, increaseFactor: 1.2, decreaseFactor: 0.75}
-	backgroundControl = rateControl{maxQueueDelay: 10 * time.Millisecond, probeInterval: 200 * time.Millisecond, increaseFactor: 1.1, decreaseFactor: 0.5}
+	backgroundControl = rateControl{maxQueueDelay: 10 * time.Millisecond, probeInterval: 200 * time.Millisecond, increaseFactor: 1.15, decreaseFactor: 0.6}
 )
 
 // uplinkBudget gives turns to the request queues of clients. A turn sends one chunk, and a queue waits for one turn at a time.
