@@ -168,7 +168,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
 		f.ownNodes = slices.DeleteFunc(slices.Clone(trustedNodes), func(n *node) bool { return !n.isOwnedBy(key.Firm) })
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
-		f.queue = newFirmQueue(&f.checks, &c.pool.uploadDeadline, len(keys))
+		f.queue = newFirmQueue(&f.checks, &c.pool.uplink, len(keys))
 		f.ends = endWatcher{client: c, firm: f, watches: map[string][]*endWatch{}}
 		f.checks.uploads, f.queue.index = &f.queue.uploads, len(c.firms)
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {

@@ -32,9 +32,10 @@ var errBacklogTimeout = fmt.Errorf("%w: the row waited in the client behind earl
 // firmQueue holds the entries of one firm, unchecked and unsigned, until both of its windows have space.
 type firmQueue struct {
 	// index differs between the queues of a client.
-	index   int
-	commits commitWindow
-	uploads uploadWindow
+	index        int
+	commits      commitWindow
+	uploads      uploadWindow
+	foreignNodes foreignNodeSet
 	// checks is nil in the queue of the drafts for which the client holds no key.
 	checks *checkQueue
 
@@ -47,11 +48,11 @@ type firmQueue struct {
 }
 
 // newFirmQueue returns the queue of one of firmCount firms.
-func newFirmQueue(checks *checkQueue, uploadDeadline *latestTime, firmCount int) *firmQueue {
+func newFirmQueue(checks *checkQueue, link *uplink, firmCount int) *firmQueue {
 	return &firmQueue{
 		checks:  checks,
 		commits: commitWindow{claims: map[*node]windowClaim{}, limit: defaultWindowWork},
-		uploads: uploadWindow{deadline: uploadDeadline, limit: int64(max(initialUploadBytes/firmCount, minUploadBytes)), bytesPerSecond: initialUploadRate},
+		uploads: uploadWindow{uplink: link, limit: int64(max(initialUploadBytes/firmCount, minUploadBytes)), bytesPerSecond: initialUploadRate},
 	}
 }
 

@@ -13,7 +13,7 @@ func TestWaitingRowIsNotStartedShortlyBeforeItsDeadline(t *testing.T) {
 	const timeout, rowCount = 20 * time.Second, 100
 	for releaseDelay, expectedStartedCount := range map[time.Duration]int{14 * time.Second: rowCount, 16 * time.Second: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			queue, startedCount, failedCount := newFirmQueue(nil, new(latestTime), 1), 0, 0
+			queue, startedCount, failedCount := newFirmQueue(nil, new(uplink), 1), 0, 0
 			d := &dispatcher{
 				lifetime: t.Context(), options: &Options{MaxBatch: rowCount, Timeout: timeout}, queues: []*firmQueue{queue},
 				getLinger: func() (delay, burstDelay time.Duration) { return time.Millisecond, 0 },
@@ -77,7 +77,7 @@ func TestSignedBatchesWaitAfterTheWindowHasShrunk(t *testing.T) {
 func newCountingDispatcher(t *testing.T, startedCount *int) *dispatcher {
 	return &dispatcher{
 		lifetime: t.Context(), options: &Options{MaxBatch: 1, Timeout: time.Minute},
-		queues:    []*firmQueue{newFirmQueue(nil, new(latestTime), 1), newFirmQueue(nil, new(latestTime), 1)},
+		queues:    []*firmQueue{newFirmQueue(nil, new(uplink), 1), newFirmQueue(nil, new(uplink), 1)},
 		getLinger: func() (delay, burstDelay time.Duration) { return time.Hour, time.Hour },
 		startJob:  func(entries []*entry, _ jobKind) { *startedCount += len(entries) },
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -11,7 +12,8 @@ const (
 	workPerOwnNode = 16_384
 	// At least foreignEntryNodeCount other nodes take turns. If one withholds batches, those of the second overtake them.
 	// They have the load of their own firm too, and fetch attestations, so one more is used for each workPerForeignNode.
-	foreignEntryNodeCount, workPerForeignNode = 2, workPerOwnNode / 2
+	// More would make smaller bundles, each with its own attestations, and each node admits only its part of the firm's window.
+	foreignEntryNodeCount, workPerForeignNode = 2, 4 * workPerOwnNode
 	// checkFailureMemory is how long an own node that could not check a batch counts as one without the index.
 	checkFailureMemory = 5 * time.Second
 )
@@ -105,8 +107,30 @@ func (p *nodePool) selectEntryNode(previousNodes []*node, queue *firmQueue) *nod
 	if blamelessCount >= 0 {
 		nearCount = min(nearCount, max(blamelessCount, nodeCount))
 	}
-	turn := int(p.selectionCount.Add(1) % uint64(min(nearCount, nodeCount)))
-	return candidates[(queue.index*foreignEntryNodeCount+turn)%nearCount]
+	start := queue.index * foreignEntryNodeCount % nearCount
+	selected := queue.foreignNodes.selectNodes(slices.Concat(candidates[start:nearCount], candidates[:start]), nodeCount, len(previousNodes) == 0)
+	return selected[p.selectionCount.Add(1)%uint64(len(selected))]
+}
+
+// foreignNodeSet keeps a firm at the same nodes of other firms, however the health of the rest changes. It is safe for concurrent use.
+type foreignNodeSet struct {
+	mutex sync.Mutex
+	nodes []*node
+}
+
+// selectNodes returns up to count of candidates, those of the set first. If isComplete, no suitable node is missing from
+// candidates, and the result becomes the set.
+func (s *foreignNodeSet) selectNodes(candidates []*node, count int, isComplete bool) []*node {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	kept := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !slices.Contains(candidates, n) })
+	if isComplete || len(kept) == 0 {
+		kept = append(kept, excludeNodes(candidates, kept)...)
+	}
+	if kept = kept[:min(len(kept), count)]; isComplete || len(s.nodes) == 0 {
+		s.nodes = kept
+	}
+	return kept
 }
 
 // findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.

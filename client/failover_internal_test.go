@@ -99,3 +99,21 @@ func TestNodeThatReturnsFromAnOutageGetsNoBatchesAtFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestFirmKeepsItsForeignNodesWhileOthersFail(t *testing.T) {
+	pool, queue := new(nodePool), &firmQueue{index: 3}
+	for index := range 20 {
+		pool.nodes = append(pool.nodes, newMeasuredNode(fmt.Sprint(index), time.Millisecond))
+	}
+	used := []*node{pool.selectEntryNode(nil, queue), pool.selectEntryNode(nil, queue)}
+	for _, n := range excludeNodes(pool.nodes, used)[:10] {
+		n.markDown(0)
+		if selected := pool.selectEntryNode(nil, queue); !slices.Contains(used, selected) || pool.selectEntryNode(used[:1], queue) != used[1] {
+			t.Fatalf("the failure of node %s moved the firm's batches or resends", n.Firm)
+		}
+	}
+	used[0].markDown(0)
+	if selected := []*node{pool.selectEntryNode(nil, queue), pool.selectEntryNode(nil, queue)}; len(excludeNodes(selected, used)) != 1 || !slices.Contains(selected, used[1]) {
+		t.Error("the failure of one of the firm's two nodes did not replace exactly that one")
+	}
+}

@@ -12,7 +12,7 @@ import (
 // window. The client measures that lag against verified heights, so no node can make another seem slow. See journal/lagging-entry-nodes.md.
 const (
 	// From minWatchLag on, another node is asked for the receipts. From maxEntryLag on, another one gets the batches.
-	minWatchLag, maxEntryLag = 100 * time.Millisecond, 500 * time.Millisecond
+	minWatchLag, maxEntryLag = 100 * time.Millisecond, 200 * time.Millisecond
 	// maxLagHeights bounds the rises that a heightClock remembers, and how far a lag lowers the checked height.
 	maxLagHeights = 8
 )

@@ -22,7 +22,7 @@ func newLagFixture() *lagFixture {
 		pool: pool, chain: newChainTracker(nil, nil), stalls: stallDetector{pool: pool, blockInterval: time.Second},
 		genesis: &types.Genesis{Parameters: types.NewDefaultParameters()},
 	}
-	ownFirm := &firm{FirmKey: FirmKey{Firm: "own"}, ownNodes: pool.nodes[:2], queue: newFirmQueue(nil, &pool.uploadDeadline, 1)}
+	ownFirm := &firm{FirmKey: FirmKey{Firm: "own"}, ownNodes: pool.nodes[:2], queue: newFirmQueue(nil, &pool.uplink, 1)}
 	f.delivery = &delivery{job: &job{Client: c}, firm: ownFirm, queue: ownFirm.queue}
 	f.chain.height = 100
 	return f
@@ -62,7 +62,7 @@ func TestBatchesOfABusyFirmLeaveLaggingOwnNodesAndReturn(t *testing.T) {
 				}
 			}
 		}
-		f.runChain(2, map[*node]time.Duration{f.own: 300 * time.Millisecond}, nil)
+		f.runChain(2, map[*node]time.Duration{f.own: 250 * time.Millisecond}, nil)
 		expectEntryNode(f.sibling)
 		f.runChain(1, map[*node]time.Duration{f.own: 900 * time.Millisecond, f.sibling: 900 * time.Millisecond}, nil)
 		expectEntryNode(f.other)
@@ -100,7 +100,7 @@ func TestSteadyLagIsNoFailureAndSelectsAWatchNodeAndAnEarlierCheckedHeight(t *te
 }
 
 func TestBatchesThatMissABlockLeaveOnlyANodeThatIsTooSlow(t *testing.T) {
-	for lag, expectedAge := range map[time.Duration]time.Duration{300 * time.Millisecond: 0, 900 * time.Millisecond: 1200 * time.Millisecond} {
+	for lag, expectedAge := range map[time.Duration]time.Duration{200 * time.Millisecond: 0, 900 * time.Millisecond: 1200 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			f, age := newLagFixture(), time.Duration(0)
 			lags := map[*node]time.Duration{f.own: lag}
@@ -117,4 +117,19 @@ func TestBatchesThatMissABlockLeaveOnlyANodeThatIsTooSlow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUploadsAtOneSlowNodeDoNotSuspendTheProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := new(uplink)
+		slow, fast := &newFirmQueue(nil, link, 2).uploads, &newFirmQueue(nil, link, 2).uploads
+		slow.startUpload(1 << 20)
+		if delay := link.getProbeDelay(); delay != maxUploadAllowance {
+			t.Errorf("without any answer the delay is %s, expected %s", delay, maxUploadAllowance)
+		}
+		fast.startUpload(8 << 20).recordAnswer(0)
+		if delay := link.getProbeDelay(); delay != 500*time.Millisecond {
+			t.Errorf("after answers to 4 MiB a second the delay is %s, expected 500ms", delay)
+		}
+	})
 }

@@ -61,8 +61,9 @@ func (c *Client) monitorNodes() {
 			}
 		case <-probeTicker.C:
 			c.stalls.observeChain(c.chain.getHeight(), c.pendingRowCount.Load() > 0)
+			uploadDelay := c.pool.uplink.getProbeDelay()
 			if tickCount++; c.pendingRowCount.Load() > 0 {
-				c.startProbes(probes, answers, tickCount)
+				c.startProbes(probes, answers, tickCount, uploadDelay)
 				c.witnesses.renewSurvey()
 			}
 		}
@@ -71,7 +72,7 @@ func (c *Client) monitorNodes() {
 
 // startProbes probes the entry nodes, their standbys, lagging own nodes, and those with open requests or few probes. Every slowProbeFactor-th
 // tick adds those that are down, and one more in turn, whose distance may have changed. Behind slow uploads, only that tick sends probes.
-func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
+func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int, uploadDelay time.Duration) {
 	c.pool.updateNetworkDelay()
 	selected, _ := rankEntryNodes(preferPromptNodes(c.pool.getEntryCandidates()))
 	selected = selected[:min(len(selected), 1+standbyNodeCount)]
@@ -79,7 +80,6 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 	if tickCount%slowProbeFactor == 0 {
 		selected = append(selected, c.pool.nodes[tickCount/slowProbeFactor%len(c.pool.nodes)])
 	}
-	uploadDelay := max(time.Until(c.pool.uploadDeadline.getTime()), 0)
 	initialCount := 0
 	for _, n := range c.pool.nodes {
 		probe := probes[n]

@@ -31,8 +31,7 @@ type nodePool struct {
 	networkDelay     atomic.Int64
 	// downloads covers the reads from all nodes.
 	downloads downloadMeter
-	// uploadDeadline is uploadWindow.deadline.
-	uploadDeadline latestTime
+	uplink    uplink
 
 	silenceMutex sync.Mutex
 	// nextSilence, unless it is nil, is closed when a healthy node is found silent.

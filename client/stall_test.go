@@ -19,7 +19,7 @@ type stallFixture struct {
 func newStallFixture(n *node) *stallFixture {
 	pool := &nodePool{minHedgeDelay: 100 * time.Millisecond, nodes: []*node{n, newMeasuredNode("", n.getRoundTrip())}}
 	pool.updateNetworkDelay()
-	queue, a := newFirmQueue(nil, &pool.uploadDeadline, 1), &attempt{node: n, sendTime: time.Now(), hasAnswered: true, upload: new(upload)}
+	queue, a := newFirmQueue(nil, &pool.uplink, 1), &attempt{node: n, sendTime: time.Now(), hasAnswered: true, upload: new(upload)}
 	a.batches = []*outgoingBatch{{entries: []*entry{{queue: queue}}, attempt: a}}
 	return &stallFixture{stallDetector: stallDetector{pool: pool, blockInterval: time.Second}, attempt: a, window: &queue.commits}
 }
@@ -141,7 +141,7 @@ func TestLateAnswerRaisesTheSilenceLimitOfItsNodeForAWhile(t *testing.T) {
 // newDelivery returns the delivery of the fixture's attempt at height 10. Its node has just sent receipts of that height.
 func (f *stallFixture) newDelivery(isAtOwnNode bool) *delivery {
 	c := &Client{pool: f.pool, chain: &chainTracker{height: 10}, stalls: stallDetector{pool: f.pool, blockInterval: time.Second}}
-	f.attempt.isAtOwnNode, f.attempt.overdueHeight, f.attempt.upload.window = isAtOwnNode, 1, new(uploadWindow)
+	f.attempt.isAtOwnNode, f.attempt.overdueHeight, f.attempt.upload.window = isAtOwnNode, 1, &uploadWindow{uplink: new(uplink)}
 	f.attempt.node.receiptHeight.Store(10)
 	return &delivery{job: &job{Client: c}, attempts: []*attempt{f.attempt}, signingTime: time.Now()}
 }

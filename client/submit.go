@@ -124,7 +124,7 @@ func (c *Client) releaseCapacity(rowCount int64) {
 }
 
 func (c *Client) initializeDispatcher() {
-	c.keylessQueue = newFirmQueue(nil, &c.pool.uploadDeadline, 1)
+	c.keylessQueue = newFirmQueue(nil, &c.pool.uplink, 1)
 	c.dispatcher = dispatcher{
 		lifetime: c.lifetime, options: &c.options, queues: []*firmQueue{c.keylessQueue}, startJob: c.startJob,
 		getLinger: c.getLinger,

@@ -24,12 +24,14 @@ const (
 // uploadWindow measures the rate at which the bytes of one firm's requests are answered, and limits the unanswered ones
 // to targetUploadTime of it. It sees only answers, so a slow link, proxy or node are alike. See journal/sdk-flow-control.md.
 type uploadWindow struct {
-	// deadline, which all firms share, is when the allowance of every upload has ended.
-	deadline *latestTime
+	uplink *uplink
 
 	mutex                              sync.Mutex
 	limit, pendingBytes, answeredBytes int64
 	bytesPerSecond                     float64
+	// wasPrompt describes the latest answer. pauseEndTime is when a slow answer last followed a prompt one.
+	wasPrompt    bool
+	pauseEndTime time.Time
 }
 
 // upload is one request in an uploadWindow.
@@ -61,7 +63,8 @@ func (w *uploadWindow) startUpload(byteCount int) *upload {
 		window: w, startTime: time.Now(), allowance: time.Duration(seconds * float64(time.Second)),
 		fillsWindow: w.pendingBytes >= w.limit/4, earlierAnsweredBytes: w.answeredBytes, byteCount: int64(byteCount),
 	}
-	w.deadline.advanceTo(u.startTime.Add(u.allowance))
+	w.uplink.deadline.advanceTo(u.startTime.Add(u.allowance))
+	w.uplink.pendingBytes.Add(int64(byteCount))
 	return u
 }
 
@@ -74,10 +77,19 @@ func (u *upload) recordAnswer(roundTrip time.Duration) {
 	if u.byteCount == 0 {
 		return
 	}
+	w.uplink.pendingBytes.Add(-u.byteCount)
+	w.uplink.answeredBytes.Add(u.byteCount)
 	w.pendingBytes, w.answeredBytes, u.byteCount = w.pendingBytes-u.byteCount, w.answeredBytes+u.byteCount, 0
 	byteCount, duration := float64(w.answeredBytes-u.earlierAnsweredBytes), max(time.Since(u.startTime), time.Microsecond)
 	limit := int64(byteCount * min(targetUploadTime.Seconds()/duration.Seconds(), maxUploadGrowth))
 	isSlow := duration > targetUploadTime && byteCount >= minUploadBytes/4
+	// After a pause of the nodes, the late answers arrive together. On a slow link, further ones follow.
+	if isSlow && w.wasPrompt {
+		w.pauseEndTime = time.Now()
+	}
+	if w.wasPrompt = duration <= probeInterval+2*roundTrip; isSlow && time.Since(w.pauseEndTime) < probeInterval {
+		return
+	}
 	if limit > w.limit || isSlow {
 		w.limit = max(limit, w.limit/2, minUploadBytes)
 	}
@@ -95,7 +107,29 @@ func (u *upload) releaseBytes() {
 		w.limit = max(min(w.limit, w.pendingBytes)/2, minUploadBytes)
 		w.bytesPerSecond = min(w.bytesPerSecond, float64(w.limit)/targetUploadTime.Seconds())
 	}
+	w.uplink.pendingBytes.Add(-u.byteCount)
 	w.pendingBytes, u.byteCount = w.pendingBytes-u.byteCount, 0
+}
+
+// uplink sums the uploads of all firms of a client.
+type uplink struct {
+	// deadline is when the allowance of every upload has ended.
+	deadline                    latestTime
+	pendingBytes, answeredBytes atomic.Int64
+	// samples has answeredBytes at each of the latest calls of getProbeDelay.
+	samples []int64
+}
+
+// getProbeDelay returns how long the uploads may delay a probe. The monitor calls it once in each probeInterval. One slow node
+// lowers the rate of its firm's window, so the bytes that all nodes have just answered bound the result.
+func (l *uplink) getProbeDelay() time.Duration {
+	const sampleCount = int(targetUploadTime / probeInterval)
+	l.samples = append(l.samples[max(len(l.samples)-sampleCount, 0):], l.answeredBytes.Load())
+	delay := max(time.Until(l.deadline.getTime()), 0)
+	if rate := float64(l.samples[len(l.samples)-1]-l.samples[0]) / targetUploadTime.Seconds(); rate >= initialUploadRate {
+		return min(delay, time.Duration(2*float64(l.pendingBytes.Load())/rate*float64(time.Second)))
+	}
+	return delay
 }
 
 // latestTime holds the latest of the times that it was given. It is safe for concurrent use.

@@ -8,6 +8,6 @@ The SDK knew only *up* and *down*. A lagging node was down until it reached one 
 | Lag | The client |
 |---|---|
 | From 100 ms | Prefers the firm's other nodes, asks another firm's node for the receipts, and signs the height that the node has committed |
-| From 500 ms | Sends new batches to other firms' nodes that do not lag. A batch that has missed a block follows, once |
+| From 200 ms | Sends new batches to other firms' nodes that do not lag. A batch that has missed a block follows, once |
 
 A steady lag no longer marks a node down, so it causes no resend.
