@@ -13,6 +13,11 @@ import (
 // validator of the largest set.
 const maxQueuedTasks = 4 * types.MaxValidators
 
+// maxIdleWorkers bounds the goroutines that outlive their job. A new goroutine would copy its stack several times as it grows.
+const maxIdleWorkers = 4
+
+type backgroundJob struct{ work, done func() }
+
 var processStart = time.Now()
 
 // Runner is a Loop on a goroutine and the system's clocks.
@@ -22,6 +27,8 @@ type Runner struct {
 	isStopped  atomic.Bool
 	wakeup     chan struct{}
 	goroutines sync.WaitGroup
+	// idleWorkers has the channel of each background goroutine that waits for a job.
+	idleWorkers []chan backgroundJob
 }
 
 // NewRunner returns a loop that queues tasks until Start.
@@ -34,6 +41,10 @@ func (r *Runner) Start() { r.goroutines.Go(r.runTasks) }
 func (r *Runner) Stop() {
 	r.mutex.Lock()
 	r.isStopped.Store(true)
+	for _, jobs := range r.idleWorkers {
+		close(jobs)
+	}
+	r.idleWorkers = nil
 	r.mutex.Unlock()
 	r.wakeLoop()
 	r.goroutines.Wait()
@@ -106,10 +117,28 @@ func (r *Runner) RunInBackground(work, done func()) {
 	if r.isStopped.Load() {
 		return
 	}
-	r.goroutines.Go(func() {
-		work()
-		if done != nil {
-			r.Post(done)
+	var jobs chan backgroundJob
+	if last := len(r.idleWorkers) - 1; last >= 0 {
+		jobs, r.idleWorkers = r.idleWorkers[last], r.idleWorkers[:last]
+	} else {
+		jobs = make(chan backgroundJob, 1)
+		r.goroutines.Go(func() { r.runJobs(jobs) })
+	}
+	jobs <- backgroundJob{work, done}
+}
+
+func (r *Runner) runJobs(jobs chan backgroundJob) {
+	for job := range jobs {
+		job.work()
+		r.mutex.Lock()
+		if r.isStopped.Load() || len(r.idleWorkers) == maxIdleWorkers {
+			close(jobs)
+		} else {
+			r.idleWorkers = append(r.idleWorkers, jobs)
 		}
-	})
+		r.mutex.Unlock()
+		if job.done != nil {
+			r.Post(job.done)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -38,4 +39,22 @@ func TestOnlyPeerWorkIsDroppedFromAFullQueue(t *testing.T) {
 	if acceptedCount != maxQueuedTasks || runner.TryPost(func() {}) {
 		t.Errorf("%d tasks were accepted, or one is accepted after Stop", acceptedCount)
 	}
+}
+
+func TestBackgroundJobsNeverWaitForEachOtherAndStopEndsTheirGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runner, doneCount := NewRunner(), 0
+		runner.Start()
+		for round := 1; round <= 3; round++ {
+			for range 2 * maxIdleWorkers {
+				runner.RunInBackground(func() { time.Sleep(time.Second) }, func() { doneCount++ })
+			}
+			time.Sleep(time.Second)
+			if synctest.Wait(); doneCount != 2*maxIdleWorkers*round || len(runner.idleWorkers) != maxIdleWorkers {
+				t.Errorf("round %d: %d jobs are done and %d workers idle", round, doneCount, len(runner.idleWorkers))
+			}
+		}
+		runner.RunInBackground(func() { time.Sleep(time.Second) }, nil)
+		runner.Stop()
+	})
 }
