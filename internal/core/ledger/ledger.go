@@ -23,7 +23,7 @@ type Ledger struct {
 	instructions *InstructionSet
 	// spareBuffers is nil while an execution uses them.
 	spareBuffers atomic.Pointer[executionBuffers]
-	// The counts of the last block with batches size the buffers of the next execution.
+	// These are the largest counts of the recent blocks with batches. They size the buffers of the next execution.
 	lastAccountCount, lastEntryCount int
 }
 
@@ -194,7 +194,8 @@ func (l *Ledger) Apply(update *Update, directory *Directory) {
 	l.window.installHeights(update.heights, &update.references)
 	l.directory, l.digests, l.instructions = directory, update.digests, update.Instructions
 	if entryCount := update.references.entries.getCount(); entryCount > 0 {
-		l.lastAccountCount, l.lastEntryCount = update.readAccountCount, entryCount
+		// Under load, small and full blocks alternate. Growing a buffer again costs far more than clearing a large one.
+		l.lastAccountCount, l.lastEntryCount = max(update.readAccountCount, l.lastAccountCount*7/8), max(entryCount, l.lastEntryCount*7/8)
 		l.spareBuffers.Store(update.buffers)
 	}
 	update.changes, update.references, update.buffers, update.heights = nil, windowOverlay{}, nil, nil
