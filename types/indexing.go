@@ -19,9 +19,9 @@ type IndexNode struct {
 // GetIndexNode returns the IndexNode that validator, whose firm has the ID firm, has in s or would have on joining it.
 func (s *ValidatorSet) GetIndexNode(validator *Validator, firm FirmID) IndexNode {
 	node := IndexNode{Firm: firm, Name: validator.Name}
-	for _, member := range s.GetValidators() {
-		if member.Firm == validator.Firm && member.Name != validator.Name {
-			node.SiblingNames = append(node.SiblingNames, member.Name)
+	for _, name := range s.namesByFirm[validator.Firm] {
+		if name != validator.Name {
+			node.SiblingNames = append(node.SiblingNames, name)
 		}
 	}
 	return node

@@ -86,6 +86,7 @@ type ValidatorSet struct {
 	hash             Hash
 	indexByPublicKey map[crypto.BLSPublicKey]int
 	indexByNodeKey   map[crypto.Ed25519PublicKey]int
+	namesByFirm      map[string][]string
 	// keyLoaders decompress each public key once. Sets that ApplyChanges derives share them.
 	keyLoaders []func() (crypto.BLSVerificationKey, error)
 	// getKeySum adds all public keys once.
@@ -106,6 +107,7 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 		validators:       validators,
 		indexByPublicKey: make(map[crypto.BLSPublicKey]int, len(validators)),
 		indexByNodeKey:   make(map[crypto.Ed25519PublicKey]int, len(validators)),
+		namesByFirm:      map[string][]string{},
 		keyLoaders:       make([]func() (crypto.BLSVerificationKey, error), len(validators)),
 	}
 	names := make(map[string]bool, len(validators))
@@ -120,6 +122,7 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 			set.keyLoaders[index] = sync.OnceValues(validator.PublicKey.Decompress)
 		}
 		names[validator.Name] = true
+		set.namesByFirm[validator.Firm] = append(set.namesByFirm[validator.Firm], validator.Name)
 		set.indexByPublicKey[validator.PublicKey] = index
 		set.indexByNodeKey[validator.NodeKey] = index
 		if min(len(names), len(set.indexByPublicKey), len(set.indexByNodeKey)) <= index {

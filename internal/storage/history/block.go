@@ -41,7 +41,11 @@ type Block struct {
 // FindBundle returns the first bundle with the batch that has id, or nil.
 func (b *Block) FindBundle(id types.Hash) *types.Bundle {
 	b.indexOnce.Do(func() {
-		b.bundlesByBatch = map[types.Hash]*types.Bundle{}
+		batchCount := 0
+		for _, slice := range b.Slices {
+			batchCount += len(slice.Batches)
+		}
+		b.bundlesByBatch = make(map[types.Hash]*types.Bundle, batchCount)
 		for _, slice := range slices.Backward(b.Slices) {
 			for _, bundle := range slices.Backward(slice.Bundles) {
 				for _, batch := range bundle.Batches {
