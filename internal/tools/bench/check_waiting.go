@@ -20,11 +20,14 @@ type modelQueue struct {
 	// heights are those of settledSets that the model has not applied, in order.
 	heights     []types.Height
 	settledSets map[types.Height][]ledgermodel.Transfer
+	ends        []result
+	// queuedRows has, for each debit account, the indexes of the rows that the model has queued. Some may have ended.
+	queuedRows map[types.AccountID][]int
 }
 
 // newModelQueue checks that each waiting row has one end, at a later position of its own.
 func newModelQueue(w *workload, model ledgermodel.Ledger, results, ends []result) (*modelQueue, error) {
-	q := &modelQueue{workload: w, model: model, settledSets: map[types.Height][]ledgermodel.Transfer{}}
+	q := &modelQueue{workload: w, model: model, settledSets: map[types.Height][]ledgermodel.Transfer{}, ends: ends, queuedRows: map[types.AccountID][]int{}}
 	endRows := make(map[types.Position]int, w.waitCount)
 	for index := range ends {
 		if results[index].getStatus() != client.StatusWaiting {
@@ -64,6 +67,13 @@ func (q *modelQueue) executeRow(index int, actual *result) error {
 	if actual.getStatus() == statusExpired {
 		return q.addEnd(index, actual)
 	}
+	if debit := q.workload.rows[index].debit; actual.getStatus() == client.StatusWaiting {
+		// Only protocol 5 queues such a row, and the results do not name the protocol. So it may also have settled.
+		isOvertaking := q.overtakesFundedRows(index, actual.getPosition())
+		if q.queuedRows[debit] = append(q.queuedRows[debit], index); isOvertaking {
+			return nil
+		}
+	}
 	expected := q.model.ExecuteOrQueue([]ledgermodel.Transfer{q.workload.getModelTransfer(index)})[0]
 	switch {
 	case actual.getStatus() == expected:
@@ -72,6 +82,27 @@ func (q *modelQueue) executeRow(index int, actual *result) error {
 		return q.addEnd(index, actual)
 	}
 	return fmt.Errorf("row %d has status %s, but the model gives %s", index+1, actual.getStatus(), expected)
+}
+
+// overtakesFundedRows reports whether the row at index is funded, and would leave its account less than the sum of the
+// rows that are open at position and that each fit the balance.
+func (q *modelQueue) overtakesFundedRows(index int, position types.Position) bool {
+	next := &q.workload.rows[index]
+	q.queuedRows[next.debit] = slices.DeleteFunc(q.queuedRows[next.debit], func(queued int) bool { return q.ends[queued].getPosition().Compare(position) < 0 })
+	balance := types.Amount(q.model[uint64(next.debit)].Balance)
+	if next.amount > balance {
+		return false
+	}
+	remaining := balance - next.amount
+	for _, queued := range q.queuedRows[next.debit] {
+		if amount := q.workload.rows[queued].amount; amount <= balance {
+			if amount > remaining {
+				return true
+			}
+			remaining -= amount
+		}
+	}
+	return false
 }
 
 // settleEndsBelow applies the closing step of each block below height.

@@ -29,13 +29,14 @@ func TestWaitShareOfTheRowsDebitsEmptyAccounts(t *testing.T) {
 	}
 }
 
+func newResult(status string, height types.Height, index uint32) result {
+	return result{unique.Make(status), height, index, 11_000}
+}
+
 func TestCheckFindsEveryWrongEnd(t *testing.T) {
 	w := &workload{
 		accounts: []tablefile.Account{{ID: 1, Asset: chaintest.USD}, {ID: 2, Asset: chaintest.USD}}, assets: []types.Asset{chaintest.USD}, waitCount: 3,
 		rows: []row{{debit: 1, credit: 2, amount: 5, canWait: true}, {debit: 2, credit: 1, amount: 5, canWait: true}, {debit: 1, credit: 2, amount: 9, canWait: true}},
-	}
-	newResult := func(status string, height types.Height, index uint32) result {
-		return result{unique.Make(status), height, index, 11_000}
 	}
 	for expectedCause, alter := range map[string]func(results, ends []result){
 		"":                        func(_, _ []result) {},
@@ -52,6 +53,20 @@ func TestCheckFindsEveryWrongEnd(t *testing.T) {
 		alter(results, ends)
 		if err := checkRun(w, results, ends, nil, []types.Amount{0, 0}); (err == nil) != (expectedCause == "") || (err != nil && !strings.Contains(err.Error(), expectedCause)) {
 			t.Errorf("the error is %v, expected %q", err, expectedCause)
+		}
+	}
+}
+
+func TestCheckLetsAFundedRowWaitOnlyIfOlderRowsNeedItsFunds(t *testing.T) {
+	for funding, isValid := range map[types.Amount]bool{4: false, 5: true, 7: true, 8: false} {
+		w := &workload{
+			accounts: []tablefile.Account{{ID: 1, Asset: chaintest.USD}, {ID: 2, Asset: chaintest.USD, Balance: 20}}, assets: []types.Asset{chaintest.USD}, waitCount: 2,
+			rows: []row{{debit: 1, credit: 2, amount: 5, canWait: true}, {debit: 2, credit: 1, amount: funding}, {debit: 1, credit: 2, amount: 3, canWait: true}, {debit: 2, credit: 1, amount: 9}},
+		}
+		results := []result{newResult("waiting", 1, 0), newResult("settled", 2, 0), newResult("waiting", 2, 1), newResult("settled", 2, 2)}
+		ends := []result{newResult("settled", 2, 3), {}, newResult("settled", 2, 4), {}}
+		if err := checkRun(w, results, ends, nil, []types.Amount{funding + 1, 19 - funding}); (err == nil) != isValid {
+			t.Errorf("with a funding of %d the check returns %v, expected a valid run: %v", funding, err, isValid)
 		}
 	}
 }
