@@ -197,6 +197,8 @@ func (a *Assembler) LoadCertified(block *types.Block) {
 func (a *Assembler) Execute(height types.Height, payloadHash types.Hash) {
 	a.postAtHeight(height, func(work *heightWork) {
 		if entry := work.findLoad(payloadHash); entry != nil && entry.check != nil && entry.check.Err == nil {
+			a.lookahead.isPaused.Store(true) // The commit waits for this result.
+			defer a.lookahead.isPaused.Store(false)
 			// A checked block fails only if its execution is stale, and then the height is over.
 			if result, err := entry.run.execution.Finish(entry.block); err == nil {
 				a.config.OnExecuted(result)

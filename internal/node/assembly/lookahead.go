@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
@@ -33,8 +34,9 @@ const (
 // while the validators vote. No verdict depends on it. It is thread-safe. See journal/lookahead.md.
 type lookahead struct {
 	config *Config
-	// loop is not the assembler's, which computes a block's Merkle trees during the votes.
-	loop eventloop.Loop
+	// loop is not the assembler's, which a slice or a block's Merkle trees occupy for long.
+	loop     eventloop.Loop
+	isPaused atomic.Bool
 
 	mutex   sync.Mutex
 	entries map[types.Hash]*lookaheadEntry
@@ -184,7 +186,7 @@ func (l *lookahead) startJob() {
 		l.isScheduled = false
 		l.scheduleJob(delay)
 	}
-	if l.config.Mempool.IsChecking() {
+	if l.isPaused.Load() || l.config.Mempool.IsChecking() {
 		reschedule(lookaheadPollInterval)
 		return
 	}
