@@ -196,6 +196,10 @@ func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
 }
 
 func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
+	// This is the usual end of an admitted batch, and needs no check.
+	if batch.ticket != nil && c.findPosition(batch, height) {
+		return nil
+	}
 	err := c.checkBatch(ctx, batch.Batch)
 	if err == nil && batch.ticket != nil {
 		err = batch.ticket.GetDropCause()
@@ -207,10 +211,7 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 		return nil
 	}
 	// The lookup follows the check, so a batch that commits between the two is found, not refused.
-	if position, isCommitted := c.State.FindBatch(batch.ID); isCommitted {
-		if position.Height <= height {
-			batch.position = position
-		}
+	if c.findPosition(batch, height) {
 		return nil
 	}
 	if overload, isOverloaded := errors.AsType[*mempool.OverloadedError](err); isOverloaded {
@@ -237,6 +238,15 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 	default:
 		return err
 	}
+}
+
+// findPosition reports whether batch is committed, and sets its position if that is at most at height.
+func (c *submission) findPosition(batch *submittedBatch, height types.Height) bool {
+	position, isCommitted := c.State.FindBatch(batch.ID)
+	if isCommitted && position.Height <= height {
+		batch.position = position
+	}
+	return isCommitted
 }
 
 func (c *submission) newEarlyError(batch *submittedBatch) error {

@@ -125,7 +125,7 @@ func (b *Bundler) handleCommit(block *history.Block) {
 	committed, refused := b.gate.HandleCommit(b.commitTime, commit)
 	b.isCongested.Store(b.gate.IsCongested())
 	for _, batch := range committed {
-		delete(b.tickets, batch.ID) // The history wakes the callers.
+		b.removeTicket(batch.ID) // The history wakes the callers.
 	}
 	for _, batch := range refused {
 		b.dropTicket(b.tickets[batch.ID], ErrQueueFull)
@@ -136,7 +136,9 @@ func (b *Bundler) handleCommit(block *history.Block) {
 // recheckBundles bundles again what remains of the bundles that the mempool drops after the commits from firstHeight on.
 func (b *Bundler) recheckBundles(firstHeight types.Height) {
 	b.mutex.Lock()
-	maps.DeleteFunc(b.pooled, func(_ *types.Bundle, tickets []*Ticket) bool { return !slices.ContainsFunc(tickets, b.isHeld) })
+	maps.DeleteFunc(b.pooled, func(_ *types.Bundle, tickets []*Ticket) bool {
+		return !slices.ContainsFunc(tickets, func(ticket *Ticket) bool { return ticket.isHeld })
+	})
 	bundles := slices.Collect(maps.Keys(b.pooled))
 	b.mutex.Unlock()
 	bundles = slices.DeleteFunc(bundles, func(bundle *types.Bundle) bool {

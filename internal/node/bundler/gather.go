@@ -39,7 +39,7 @@ func (b *Bundler) scheduleAdmittedTickets() {
 // scheduleTickets adds admitted tickets to the next bundles of their firms. It requires the mutex.
 func (b *Bundler) scheduleTickets(tickets ...*Ticket) {
 	for _, ticket := range tickets {
-		if !b.isHeld(ticket) || b.lifetime.Err() != nil {
+		if !ticket.isHeld || b.lifetime.Err() != nil {
 			continue
 		}
 		id := ticket.batch.Signers[0].Firm

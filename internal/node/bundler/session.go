@@ -41,6 +41,8 @@ type Ticket struct {
 	// bundleDigests identify the bundles in which the batch was passed to the mempool.
 	bundleDigests []types.Hash
 	wasPooled     bool
+	// isHeld says that the batch has neither committed nor been dropped.
+	isHeld bool
 }
 
 // GetDropCause returns why the Bundler has given up the batch, or nil: ErrQueueFull, an *AttestationError, or an error of
@@ -52,15 +54,20 @@ func (t *Ticket) GetDropCause() error {
 	return nil
 }
 
-// isHeld reports whether ticket has neither committed nor been dropped. It requires the mutex.
-func (b *Bundler) isHeld(ticket *Ticket) bool { return b.tickets[ticket.batch.ID] == ticket }
+// removeTicket requires the mutex.
+func (b *Bundler) removeTicket(id types.Hash) {
+	if ticket := b.tickets[id]; ticket != nil {
+		ticket.isHeld = false
+		delete(b.tickets, id)
+	}
+}
 
 // dropTicket requires the mutex, and a later call of scheduleAdmittedTickets.
 func (b *Bundler) dropTicket(ticket *Ticket, cause error) {
-	if !b.isHeld(ticket) {
+	if !ticket.isHeld {
 		return
 	}
-	delete(b.tickets, ticket.batch.ID)
+	b.removeTicket(ticket.batch.ID)
 	b.gate.ReleaseBatch(b.getNow(), ticket.batch.ID)
 	ticket.dropCause.Store(&cause)
 	for _, session := range ticket.sessions {
@@ -130,7 +137,7 @@ func (s *Session) SubmitBatch(batch *types.Batch, checkedFirms []types.FirmID) (
 	if !b.gate.EnqueueBatch(b.getNow(), batch, s.connection) {
 		return nil, false, ErrQueueFull
 	}
-	ticket := &Ticket{batch: batch, checkedFirms: checkedFirms, sessions: []*Session{s}}
+	ticket := &Ticket{batch: batch, checkedFirms: checkedFirms, sessions: []*Session{s}, isHeld: true}
 	b.tickets[batch.ID] = ticket
 	b.scheduleAdmittedTickets()
 	return ticket, true, nil
