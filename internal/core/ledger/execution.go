@@ -82,7 +82,7 @@ func (e *Execution) ExecutePrepared(preparation *Preparation) {
 		preparation = Prepare(e.view.Protocol, preparation.batches)
 	}
 	defer preparation.release()
-	batches, rows := preparation.batches, preparation.rows
+	batches := preparation.batches
 	if len(e.results.batches) == 0 && len(batches) > 0 {
 		e.acquireBuffers()
 		if len(e.instructions.endedRows) > 0 {
@@ -91,7 +91,7 @@ func (e *Execution) ExecutePrepared(preparation *Preparation) {
 	}
 	for len(batches) > 0 {
 		batchCount, rowCount := measureRun(batches)
-		e.executeRun(takePrefix(&batches, batchCount), rows.takeRows(rowCount))
+		e.executeRun(takePrefix(&batches, batchCount), preparation.takeRun(rowCount))
 	}
 }
 

@@ -14,7 +14,10 @@ import (
 type Preparation struct {
 	protocol types.ProtocolVersion
 	batches  []*types.Batch
-	rows     preparedRows
+	// rows has all rows, or if there are bundles, the run that was last copied from those.
+	rows                            preparedRows
+	bundles                         []PreparedBundle
+	takenRowCount, takenBundleCount int
 	// hasher and hashes are scratch space.
 	hasher types.OutcomeHasher
 	hashes []types.Hash
@@ -40,6 +43,10 @@ func takePrefix[T any](elements *[]T, count int) (prefix []T) {
 		prefix, *elements = (*elements)[:count], (*elements)[count:]
 	}
 	return prefix
+}
+
+func (r *preparedRows) removeAll() {
+	*r = preparedRows{keys: r.keys[:0], extendedKeys: r.extendedKeys[:0], salts: r.salts[:0], leaves: r.leaves[:0]}
 }
 
 func (r *preparedRows) padExtendedKeys() {
@@ -87,13 +94,16 @@ func prepareKeys(protocol types.ProtocolVersion, batches []*types.Batch) *Prepar
 // acquirePreparation returns one without rows.
 func acquirePreparation(protocol types.ProtocolVersion, batches []*types.Batch) *Preparation {
 	p := idlePreparations.Get().(*Preparation)
-	p.protocol, p.batches = protocol, batches
-	p.rows = preparedRows{keys: p.rows.keys[:0], extendedKeys: p.rows.extendedKeys[:0], salts: p.rows.salts[:0], leaves: p.rows.leaves[:0]}
+	p.protocol, p.batches, p.takenRowCount, p.takenBundleCount = protocol, batches, 0, 0
+	p.rows.removeAll()
 	return p
 }
 
 func (p *Preparation) release() {
-	p.batches = nil
+	for index := range p.bundles {
+		p.bundles[index].release()
+	}
+	p.batches, p.bundles = nil, slices.Delete(p.bundles, 0, len(p.bundles))
 	idlePreparations.Put(p)
 }
 

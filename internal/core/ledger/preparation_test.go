@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -69,11 +70,23 @@ func TestJoinedPreparationsEqualThatOfTheSlice(t *testing.T) {
 				prepared[len(prepared)-2] = PreparedBundle{}
 			}
 		}
-		actual, expected := JoinPreparations(types.Protocol5, slice, prepared).rows, Prepare(types.Protocol5, slice.Batches).rows
-		if !slices.Equal(actual.keys, expected.keys) || !slices.Equal(actual.extendedKeys, expected.extendedKeys) ||
-			!slices.Equal(actual.salts, expected.salts) || !slices.Equal(actual.leaves, expected.leaves) {
-			t.Fatalf("seed %d: the joined rows differ from those of Prepare", seed)
+		joined, whole := JoinPreparations(types.Protocol5, slice, prepared), Prepare(types.Protocol5, slice.Batches)
+		for batches := range slices.Chunk(slice.Batches, 1+random.IntN(5)) {
+			rowCount := 0
+			for _, batch := range batches {
+				rowCount += len(batch.Transfers)
+			}
+			actual, expected := joined.takeRun(rowCount), whole.takeRun(rowCount)
+			for row := range rowCount {
+				if !reflect.DeepEqual(actual.findExtendedKey(row), expected.findExtendedKey(row)) {
+					t.Fatalf("seed %d: the extended key of a joined row differs from that of Prepare", seed)
+				}
+			}
+			if len(actual.keys) != rowCount || !slices.Equal(actual.keys, expected.keys) || !slices.Equal(actual.salts, expected.salts) || !slices.Equal(actual.leaves, expected.leaves) {
+				t.Fatalf("seed %d: the joined rows differ from those of Prepare", seed)
+			}
 		}
+		joined.release()
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// PreparedBundle is the preparation of one bundle whose slice is not known yet. One call of JoinPreparations consumes it.
+// PreparedBundle is the preparation of one bundle whose slice is not known yet. One call of JoinPreparations takes it over.
 type PreparedBundle struct {
 	rows  preparedRows
 	owner *sharedPreparation
@@ -38,7 +38,7 @@ func (b *PreparedBundle) isFor(protocol types.ProtocolVersion) bool {
 	return b.owner != nil && b.owner.protocol == protocol
 }
 
-// JoinPreparations returns what Prepare does for the batches of slice. prepared is empty, or has an element for each of its bundles.
+// JoinPreparations returns the equivalent of Prepare for the batches of slice. prepared is empty, or has an element for each of its bundles.
 // Those that are zero or for another protocol are computed now.
 func JoinPreparations(protocol types.ProtocolVersion, slice *types.Slice, prepared []PreparedBundle) *Preparation {
 	var missing []*types.Bundle
@@ -59,11 +59,32 @@ func JoinPreparations(protocol types.ProtocolVersion, slice *types.Slice, prepar
 		if !next.isFor(protocol) {
 			next = takePrefix(&computed, 1)[0]
 		}
-		if joined.rows.appendRows(&next.rows); next.owner.remainingCount.Add(-1) == 0 {
-			next.owner.release()
-		}
+		joined.bundles = append(joined.bundles, next)
 	}
 	return joined
+}
+
+// takeRun returns the next rowCount rows, which are valid until the next call.
+func (p *Preparation) takeRun(rowCount int) preparedRows {
+	if len(p.bundles) == 0 {
+		p.takenRowCount += rowCount
+		rows := p.rows
+		rows.takeRows(p.takenRowCount - rowCount)
+		return rows.takeRows(rowCount)
+	}
+	for p.rows.removeAll(); len(p.rows.keys) < rowCount; {
+		rows := &p.bundles[p.takenBundleCount].rows
+		if p.rows.appendRows(new(rows.takeRows(min(rowCount-len(p.rows.keys), len(rows.keys))))); len(rows.keys) == 0 {
+			p.takenBundleCount++
+		}
+	}
+	return p.rows
+}
+
+func (b *PreparedBundle) release() {
+	if b.owner.remainingCount.Add(-1) == 0 {
+		b.owner.release()
+	}
 }
 
 func (r *preparedRows) appendRows(other *preparedRows) {
