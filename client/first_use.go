@@ -19,6 +19,25 @@ import (
 // of a lookalike for the same accounts and amount. That is the zero Result if there is none, and StatusUnknown if no node proved it.
 // In a transfer without an asset, the CreditFirm of its options stands for any credit account of a row that named that firm.
 func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]Result, error) {
+	rows, err := c.locateTransfers(ctx, firmName, transfers)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	return c.fetchRowResults(ctx, rows[0].firm, rows)
+}
+
+// CheckUses is FindFirstUses without receipts: it reports for each of transfers whether the trusted indexes have a use.
+func (c *Client) CheckUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]bool, error) {
+	rows, err := c.locateTransfers(ctx, firmName, transfers)
+	isUsed := make([]bool, len(rows))
+	for index, r := range rows {
+		isUsed[index] = isUsedPosition(r.firstUse)
+	}
+	return isUsed, err
+}
+
+// locateTransfers returns a row with its firstUse for each of transfers.
+func (c *Client) locateTransfers(ctx context.Context, firmName string, transfers []types.Transfer) ([]*row, error) {
 	f, err := c.getKeyedFirm(firmName)
 	if err != nil || len(transfers) == 0 {
 		return nil, err
@@ -35,7 +54,7 @@ func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers [
 	if err := c.locateFirstUses(callCtx, f, rows); err != nil {
 		return nil, err
 	}
-	return c.fetchRowResults(ctx, f, rows)
+	return rows, nil
 }
 
 // GetTransfersAt is GetTransferAt for many positions to which the firm is party. It asks each node once, and a node refuses

@@ -13,14 +13,39 @@ New inputs had beaten the file reader three times, each time after a fix that li
 
 Where information is lost (rounding, `?`), no original can be derived, so the form is refused unless it is declared.
 
-The hard part is to tell a note from the next of a series. Words around a reference are a note unless they have a digit, are a month, a Roman numeral or one letter.
-A short list of status words overrides that, so `INV-1 paid 10/01` is found. An unknown word after a day stands for each of the twelve months, which ends the list of locales.
-The first version took `INV-1 fee` for `1 fee`, that for a date, and refused it because `1-2` had paid. A word that is attached to a number now belongs to it.
+An unknown word after a day stands for each of the twelve months, which ends the list of locales.
 
 - An original that failed, expired or was cancelled refuses nothing, because a new reference is the documented retry.
 - An original that is in the same file, with the same accounts and amount, refuses nothing. Otherwise a crash between the two rows would block the rerun.
 - There is no flag to override the refusal. The reference is unused, so the desk can choose another.
-- Not found: a note that was removed, a note with a digit and no known status word, and an edit inside the reference. Trade files are not checked, because a trade id settles once, and a changed one needs the counterparty too.
+- Not found: a note that was removed, one that only counts, and an edit inside the reference.
+
+## Notes and series
+
+`1001-geprüft` is a note and `LOAN-9-secured` a further payment, and nothing but their meaning differs. So one of the two answers is wrong under any rule.
+
+| Option | Result |
+|---|---|
+| List what makes a note: status words, participles, a space before the word | The first two versions. Each new language or separator paid twice |
+| Refuse whatever contains a paid reference | Refuses `RENT 2` and `INV-1 Feb`, in every month |
+| Let time decide: a recurring payment comes days later | So does the rerun of a file that a desk has ticked off. Not built |
+| List what makes a series, and refuse the rest | Chosen. A gap in the list costs a refusal with a remedy, and no money |
+
+A series counts. An addition of only counters pays. One with a word pays if it is number 2, or if the same text with the previous counter is used, which the ledger shows. Status words remain only to split `PAIDRENT`.
+The generated test found a hole in a first version, which took no number after a joined counter for an original, as in `went out-1001`. Now only one or two digits are excluded there, as the `01` of `RENT-2027-01`.
+
+A date beside a description has about 70 spellings. Each 10,000 rows look up 50,000 of those, which covers two years of distinct dates; one hit refuses the whole file.
+
+Every reference with a word now has originals. That broke the rerun of a paid file on a chain before protocol 3, which answers only for used references. So a row's own reference is looked up first, and a used one needs no originals.
+Seconds for 100,000 new rows, with four validators and the client on two cores of a machine with a load of 70, old and new alternately:
+
+| References | Before | After |
+|---|---|---|
+| `INV-1000123` | 2.04, 1.77, 1.79 | 1.98, 2.04, 2.00 |
+| UUIDs | 1.56, 1.51, 1.65 | 1.67, 1.63, 2.40 |
+| `Salary Anna1 S123 Smith 2027-02-01` | 3.97, 3.78, 2.96 | 9.15, 7.94, 8.10 |
+
+An earlier series, without the lookup of the own reference, had 1.28, 1.82 and 1.06 s against 1.82, 1.96 and 1.92 s for the first row.
 
 ## Reruns after names have changed
 

@@ -10,4 +10,4 @@
 
 **Cost.** For 200,000 rows, 0.3 s of client CPU time; 0.3 to 0.6 s of wall time more if all references are numbers.
 
-**Test.** `TestMarkedReferenceHasItsOriginal`, `TestConvertedReferenceHasItsOriginal`, `TestNextReferenceOfASeriesHasNoEarlierOneAsItsOriginal`, `TestChangedReferenceOfAPaymentIsRefused`.
+**Test.** `TestMarkedReferenceHasItsOriginal`, `TestConvertedReferenceHasItsOriginal`, `TestNextReferenceOfASeriesIsNotRefused`, `TestChangedReferenceOfAPaymentIsRefused`.

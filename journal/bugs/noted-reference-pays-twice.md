@@ -4,12 +4,10 @@
 
 **How it showed.** `1001-checked`, `1003_resend`, `INV-3 all set`, `INV-4 wired out` and `済INV-9` paid again.
 
-**Cause.** Every word that is joined to a number counted as a code, `set` and `out` as months, and a word did not end with its script.
+**Cause.** The rule listed what makes a note, so every form that it lacked paid. A first fix added English participles and words such as `resend`, and left `1001-geprüft`, `INV-1-x`, `INV-4 went out` and a date beside a longer note open.
 
-**Fix.** Partial. An English participle, or a word such as `resend` or `copy`, is no code, and no `set` or `out` after it is a month. Chinese and Japanese script ends a word.
+**Fix.** The rule now lists what may pay: whatever is added is a note [unless it counts](../rerun-and-truncation.md#notes-and-series).
 
-**Still open.** `1001-geprüft` has the form of `1001-Miete`, and `INV-4 went out` that of `INV-4 aluguel out` (October's rent). Taking every joined word for a note refuses `INV-1` and `PAY-1` after `1`, which the test of series requires to pay. Letter case does not separate them either: `CHECKED-1002` is a note and `1001-fee` a further payment. Only the meaning does, so these pay.
+**Cost.** `LOAN-9-secured` after `LOAN-9`, and `INV-1` after `1`, are refused if the accounts and the amount are equal. They have the bytes of a note. The test of series no longer expects them, nor `LOAN-8-x` or `LOAN-8 aluguel out`, to pay. Files with words in their references take longer.
 
-**Cost.** `FIXED-1` is refused after `1` has paid the same accounts and amount.
-
-**Test.** `TestMarkedReferenceHasItsOriginal`, and the expected failure `TestUnknownWordAtANumberHidesIt`.
+**Test.** `TestAnyWordsAroundAReferenceAreANote` and `TestGeneratedSeriesIsNeverRefused` on generated inputs, `TestMarkedReferenceHasItsOriginal`, `TestChangedReferenceOfAPaymentIsRefused`.

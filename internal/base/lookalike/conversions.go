@@ -36,7 +36,7 @@ func splitMonthYear(text string) (word, digits string) {
 }
 
 // appendUnconvertedTexts appends the texts that a spreadsheet reads as a number, a time or a date, and saves as text.
-func (f OriginalFinder) appendUnconvertedTexts(texts []string, text string) []string {
+func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []string {
 	if digits, isNegative := strings.CutPrefix(text, "-"); isNegative && isSpreadsheetInteger(digits) {
 		texts = append(texts, "("+digits+")")
 	} else if digits, isPercent := strings.CutSuffix(text, "00%"); isPercent {

@@ -47,3 +47,8 @@ var monthsByName = func() map[string]int {
 
 // findMonth returns the month from 1 to 12 that word names in any letter case, or 0.
 func findMonth(word string) int { return monthsByName[strings.ToLower(word)] }
+
+// listMonthNames returns the abbreviations and names of month, from 1 to 12.
+func listMonthNames(month int) []string {
+	return strings.Fields(strings.Split(monthAbbreviationTable, "\n")[month] + strings.Split(monthNameTable, "\n")[month])
+}

@@ -2,10 +2,8 @@ package lookalike
 
 import (
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 )
 
@@ -15,54 +13,27 @@ const maxKeptSymbols = 2
 // maxSearchedBytes exceeds the length of a valid reference. It bounds a search whose time is cubic in the number of words.
 const maxSearchedBytes = 128
 
-// statusWords make any text around them a note, even without a space or with a date.
+// statusWords are notes even where nothing else separates them from a code or a counter, as in PAIDRENT or "RENT paid 2".
 var statusWords = strings.Fields(`paid done ok sent settled booked hold held skip void cancelled canceled old dup
-	bezahlt erledigt payé paye pagado pagato pago betaald x`)
-
-// nounStatusWords also mean "payment" or "payroll", so with one number or month they continue a series.
-var nounStatusWords = []string{"pago", "paye"}
-
-// noteWordPattern matches a participle or another word that is no part of a code, and precedes no month.
-var noteWordPattern = regexp.MustCompile(`(?i)^([a-z]{3,}ed|re(send|sent|try|run)|copy|duplicate|all)$`)
-
-// hanSerials are the numerals, the ordinal letters and the sign of a month.
-const hanSerials = "〇一二三四五六七八九十甲乙丙丁月"
+	bezahlt erledigt payé pagado pagato betaald x`)
 
 // codeSeparators join the parts of a code.
 const codeSeparators = "-_/."
 
-// span is a run of letters and digits in a reference.
-type span struct{ start, end int }
-
-func isWordCharacter(character rune) bool {
-	return unicode.IsLetter(character) || unicode.IsDigit(character) || unicode.IsMark(character) && !unicode.Is(unicode.Variation_Selector, character)
-}
-
-// appendWords also ends a word where Chinese or Japanese script, which has no spaces, starts or ends.
-func appendWords(words []span, text string) []span {
-	wasUnspaced := false
-	for index, character := range text {
-		end := index + utf8.RuneLen(character)
-		isUnspaced := character > unicode.MaxLatin1 && unicode.In(character, unicode.Han, unicode.Hiragana, unicode.Katakana)
-		switch {
-		case !isWordCharacter(character):
-		case len(words) > 0 && words[len(words)-1].end == index && isUnspaced == wasUnspaced:
-			words[len(words)-1].end = end
-		default:
-			words = append(words, span{index, end})
-		}
-		wasUnspaced = isUnspaced
-	}
-	return words
-}
+// maxDescribedConversionCount bounds the originals that one finder derives from numbers and dates beside a description.
+// That suffices for two years of dates. More are the way in which the file names its rows.
+const maxDescribedConversionCount = 50_000
 
 // maxMonthWordCount is the number of month names in two locales.
 const maxMonthWordCount = 24
 
 // OriginalFinder derives the originals of the references of one file. The zero value suits a single reference.
+// Each goroutine needs its own copy.
 type OriginalFinder struct {
 	// hasNames says that the words before two digits, as in Müller-01, are too many to be months of an unknown locale.
 	hasNames bool
+	// describedConversionCount is the used part of maxDescribedConversionCount.
+	describedConversionCount int
 }
 
 // NewOriginalFinder returns the finder for a file with references.
@@ -78,19 +49,20 @@ func NewOriginalFinder(references iter.Seq[string]) OriginalFinder {
 	return OriginalFinder{}
 }
 
-// ListOriginals returns the texts from which a marker, a note or a spreadsheet's conversion makes reference, up to
-// their lookalikes. It leaves out what continues a series: RENT-7 is no original of RENT-70, RENT-7/2 or RENT-7 Feb.
-// It is no consensus rule.
-func (f OriginalFinder) ListOriginals(reference string) []string {
+// ListOriginals returns the texts from which a marker, a note or a spreadsheet's conversion makes reference, up to their
+// lookalikes. Whatever is added around whole words is a note, unless it only counts: RENT-7 is no original of RENT-7/2,
+// RENT-7 Feb or RENT-7 part 2. It is no consensus rule.
+func (f *OriginalFinder) ListOriginals(reference string) []string {
 	if len(reference) > maxSearchedBytes {
 		return nil
 	}
-	originals := appendUnmarkedTexts(nil, reference)
-	for _, text := range originals {
-		// A spreadsheet converts only a whole cell, so a date after a description, as in "Salary Smith 2027-02-01", is as typed.
-		mayBeDate := strings.ContainsFunc(text, func(character rune) bool { return character == '-' || unicode.IsLetter(character) })
-		if before, after, _ := strings.Cut(reference, text); !mayBeDate || isMarker(before+" "+after) {
+	var originals []string
+	for text, isMarker := range iterateUnmarkedTexts(reference) {
+		if originals = append(originals, text); isMarker {
 			originals = f.appendUnconvertedTexts(originals, text)
+		} else if count := len(originals); f.describedConversionCount < maxDescribedConversionCount {
+			originals = f.appendUnconvertedTexts(originals, text)
+			f.describedConversionCount += len(originals) - count
 		}
 	}
 	if originals = f.appendUnconvertedTexts(originals, reference); len(originals) == 0 {
@@ -105,31 +77,74 @@ func (f OriginalFinder) ListOriginals(reference string) []string {
 	})
 }
 
-// appendUnmarkedTexts appends each part of text that has only symbols and notes before and after it.
-func appendUnmarkedTexts(texts []string, text string) []string {
-	var buffer [16]span
-	words := appendWords(buffer[:0], text)
-	for first := range words {
-		for last := first; last < len(words); last++ {
-			start, end := words[first].start, words[last].end
-			if end-start == len(text) || !isNote(text, words[:first], words[first], text[start:end]) || !isNote(text, words[last+1:], words[last], text[start:end]) {
-				continue
-			}
-			for _, prefix := range listTrimmedTexts(text[:start], trimLastSymbol) {
-				for _, suffix := range listTrimmedTexts(text[end:], trimFirstSymbol) {
-					texts = append(texts, text[len(prefix):len(text)-len(suffix)])
+// wordTally describes consecutive words.
+type wordTally struct {
+	// labelCount counts the words that are no counters, and secondCount those that are the number 2.
+	wordCount, labelCount, statusCount, secondCount int
+}
+
+func (t wordTally) addTally(other wordTally, sign int) wordTally {
+	return wordTally{t.wordCount + sign*other.wordCount, t.labelCount + sign*other.labelCount, t.statusCount + sign*other.statusCount, t.secondCount + sign*other.secondCount}
+}
+
+func tallyWord(word string) wordTally {
+	switch {
+	case strings.TrimLeft(word, "0") == "2":
+		return wordTally{wordCount: 1, secondCount: 1}
+	case isCounter(word):
+		return wordTally{wordCount: 1}
+	case isStatus(word):
+		return wordTally{wordCount: 1, labelCount: 1, statusCount: 1}
+	}
+	return wordTally{wordCount: 1, labelCount: 1}
+}
+
+// isNote reports whether the words of t, which were added to a text, can be a note on it. That text was the first
+// of its series, so "part 2" continues it. ListPredecessors covers the later parts.
+func (t wordTally) isNote() bool {
+	return t.wordCount == 0 || t.statusCount > 0 || (t.labelCount > 0 && (t.secondCount != 1 || t.wordCount != 2))
+}
+
+func isCodeSeparator(gap string) bool { return len(gap) == 1 && strings.Contains(codeSeparators, gap) }
+
+// iterateUnmarkedTexts yields each part of text that has only symbols and a note around it, and whether that note is a
+// status or at most one separate word.
+func iterateUnmarkedTexts(text string) iter.Seq2[string, bool] {
+	var wordBuffer [16]span
+	words, sums := appendWords(wordBuffer[:0], text), make([]wordTally, 1, len(wordBuffer)+1)
+	for index, word := range words {
+		sums = append(sums, sums[index].addTally(tallyWord(text[word.start:word.end]), 1))
+	}
+	isJoined := func(index int) bool { // It is true if a separator joins the word at index to the previous one.
+		return index > 0 && index < len(words) && (words[index-1].end == words[index].start || isCodeSeparator(text[words[index-1].end:words[index].start]))
+	}
+	return func(yield func(string, bool) bool) {
+		for first := range words {
+			continuesNumber := isJoined(first) && sums[first].labelCount == sums[first-1].labelCount
+			for last := first; last < len(words); last++ {
+				start, end := words[first].start, words[last].end
+				added := sums[len(words)].addTally(sums[last+1], -1).addTally(sums[first], 1)
+				// The 01 of 2027-01 is no reference.
+				if end-start == len(text) || !added.isNote() || (continuesNumber && end-start <= len("01") && added.statusCount == 0) {
+					continue
+				}
+				isMarker := added.statusCount > 0 || (added.wordCount <= 1 && !isJoined(first) && !isJoined(last+1))
+				for _, prefix := range listTrimmedTexts(text[:start], trimLastSymbol, isJoined(first)) {
+					for _, suffix := range listTrimmedTexts(text[end:], trimFirstSymbol, isJoined(last+1)) {
+						if !yield(text[len(prefix):len(text)-len(suffix)], isMarker) {
+							return
+						}
+					}
 				}
 			}
 		}
-	}
-	for _, word := range statusWords {
-		if restLength := len(text) - len(word); restLength > 0 && isStatusWord(text[:len(word)], word) {
-			texts = append(texts, text[len(word):])
-		} else if restLength > 0 && isStatusWord(text[restLength:], word) {
-			texts = append(texts, text[:restLength])
+		for _, word := range statusWords {
+			restLength := len(text) - len(word)
+			if restLength > 0 && (isStatusWord(text[:len(word)], word) && !yield(text[len(word):], true) || isStatusWord(text[restLength:], word) && !yield(text[:restLength], true)) {
+				return
+			}
 		}
 	}
-	return texts
 }
 
 // isStatusWord takes a capital letter for a part of a code.
@@ -137,10 +152,11 @@ func isStatusWord(text, word string) bool {
 	return text == word || (len(word) > 1 && strings.EqualFold(text, word))
 }
 
-// listTrimmedTexts returns text, and what remains of it after each of up to maxKeptSymbols effective calls of trimSymbol.
-func listTrimmedTexts(text string, trimSymbol func(string) string) []string {
+// listTrimmedTexts returns text and, unless its only symbol is a separator, what remains of it after each of up to
+// maxKeptSymbols effective calls of trimSymbol.
+func listTrimmedTexts(text string, trimSymbol func(string) string, isJoined bool) []string {
 	texts := []string{text}
-	for trimmed := trimSymbol(text); trimmed != text && len(texts) <= maxKeptSymbols; text, trimmed = trimmed, trimSymbol(trimmed) {
+	for trimmed := trimSymbol(text); !isJoined && trimmed != text && len(texts) <= maxKeptSymbols; text, trimmed = trimmed, trimSymbol(trimmed) {
 		texts = append(texts, trimmed)
 	}
 	return texts
@@ -162,62 +178,4 @@ func trimFirstSymbol(text string) string {
 
 func isStatus(word string) bool {
 	return slices.ContainsFunc(statusWords, func(status string) bool { return len(status) == len(word) && strings.EqualFold(word, status) })
-}
-
-// isMarker reports whether text has at most one word, or a word that only notes have.
-func isMarker(text string) bool {
-	words := strings.FieldsFunc(text, func(character rune) bool { return !isWordCharacter(character) })
-	return len(words) <= 1 || slices.ContainsFunc(words, isStatus) || slices.ContainsFunc(words, isNoteWord)
-}
-
-func isNoteWord(word string) bool {
-	// The pattern is slow, so the last letter excludes most words first.
-	return len(word) > 2 && strings.IndexByte("deltynDELTYN", word[len(word)-1]) >= 0 && noteWordPattern.MatchString(word)
-}
-
-// isLetter reports whether word is one letter of an alphabet. A Han character is a whole word.
-func isLetter(word string) bool {
-	character, size := utf8.DecodeRuneInString(word)
-	return size == len(word) && !unicode.Is(unicode.Han, character)
-}
-
-// isNote reports whether the words of text on one side of original, whose nearest word is neighbor, can be a note on it.
-func isNote(text string, words []span, neighbor span, original string) bool {
-	if len(words) == 0 {
-		return true
-	}
-	gap := text[min(neighbor.end, words[len(words)-1].end):max(neighbor.start, words[0].start)]
-	isJoined := gap != "" && strings.Trim(gap, codeSeparators) == ""
-	serialCount, hasNounStatus, hasNoteWord := 0, false, false
-	for _, bounds := range words {
-		word := text[bounds.start:bounds.end]
-		isOnlyLetter := len(words) == 1 && isLetter(word)
-		switch {
-		case isOnlyLetter && isJoined: // Also X, which is otherwise a status.
-			return false
-		case isStatus(word):
-			if !slices.Contains(nounStatusWords, strings.ToLower(word)) {
-				return true
-			}
-			hasNounStatus = true
-		case isOnlyLetter || strings.ContainsFunc(word, unicode.IsDigit) || strings.Trim(word, "IVX") == "" || strings.ContainsAny(word, hanSerials):
-			serialCount++
-		case findMonth(word) != 0:
-			if !hasNoteWord || !slices.Contains(wordLikeMonthNames, strings.ToLower(word)) {
-				serialCount++
-			}
-		default:
-			hasNoteWord = hasNoteWord || isNoteWord(word)
-		}
-	}
-	if hasNounStatus {
-		return serialCount != 1 // More are a date.
-	}
-	if serialCount > 0 || !strings.ContainsFunc(original, unicode.IsDigit) {
-		return false
-	}
-	// In INV-1001 and 1001-INV, the word belongs to the number.
-	isCode := isJoined && !strings.ContainsFunc(text[neighbor.start:neighbor.end], isNotDigit)
-	isCode = isCode && (words[0].start < neighbor.start || !strings.ContainsFunc(original, unicode.IsLetter))
-	return hasNoteWord || !isCode
 }

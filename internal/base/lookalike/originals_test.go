@@ -1,20 +1,20 @@
 package lookalike_test
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
 func expectOriginal(t *testing.T, changed, original string, isExpected bool) {
 	t.Helper()
-	isFound := slices.ContainsFunc(lookalike.OriginalFinder{}.ListOriginals(changed), func(text string) bool { return lookalike.AreLookalikes(text, original) })
+	isFound := slices.ContainsFunc(new(lookalike.OriginalFinder).ListOriginals(changed), func(text string) bool { return lookalike.AreLookalikes(text, original) })
 	if isFound != isExpected && !lookalike.AreLookalikes(changed, original) {
 		t.Errorf("%q is an original of %q: %t, expected %t", original, changed, isFound, isExpected)
 	}
@@ -58,12 +58,22 @@ func TestConvertedReferenceHasItsOriginal(t *testing.T) {
 	}
 }
 
-func TestNextReferenceOfASeriesHasNoEarlierOneAsItsOriginal(t *testing.T) {
+// isRefused applies the rule of a payment file to reference, if each of earlier has paid the same accounts and amount.
+func isRefused(reference string, earlier []string) bool {
+	isUsed := func(text string) bool {
+		return slices.ContainsFunc(earlier, func(used string) bool { return lookalike.AreLookalikes(text, used) })
+	}
+	return slices.ContainsFunc(new(lookalike.OriginalFinder).ListOriginals(reference), func(original string) bool {
+		return isUsed(original) && !slices.ContainsFunc(lookalike.ListPredecessors(reference, original), isUsed)
+	})
+}
+
+func TestNextReferenceOfASeriesIsNotRefused(t *testing.T) {
 	series := [][]string{
 		{"RENT", "RENT 2", "RENT-3", "RENT Feb", "RENT second", "RENT 2027-03"},
-		{"INV-7", "INV-7/2", "INV-7 part 3", "INV-7-B", "INV-7C", "INV-7 II", "INV-7 March", "APR INV-7", "2027-05 INV-7"},
-		{"1", "1-2", "INV-1", "PAY-1", "BILL-1 fee"},
-		{"LOAN-8", "LOAN-8-X", "LOAN-8-x", "LOAN-8-Б", "LOAN-8 Ж", "LOAN-8 febrero", "LOAN-8 februari", "LOAN-8 pago 2", "LOAN-8 paye mars", "LOAN-8 set", "LOAN-8 aluguel out", "LOAN-8 二月"},
+		{"INV-7", "INV-7/2", "INV-7 (2)", "INV-7 part 2", "INV-7 part 3", "INV-7-B", "INV-7-C", "INV-7C", "INV-7 II", "INV-7 March", "APR INV-7", "2027-05 INV-7"},
+		{"1", "1-2", "RENT-2027-01"},
+		{"LOAN-8", "LOAN-8-Б", "LOAN-8 febrero", "LOAN-8 februari", "LOAN-8 pago 2", "LOAN-8 set", "LOAN-8 二月", "LOAN-8 IV", "LOAN-8 V", "LOAN-8 IX", "LOAN-8 X"},
 		{"27.001", "27.001.1", "27.001,2"},
 		{"15 May", "15 June", "15-JUL", "August 15"},
 	}
@@ -76,36 +86,105 @@ func TestNextReferenceOfASeriesHasNoEarlierOneAsItsOriginal(t *testing.T) {
 	}
 	for _, references := range series {
 		for index, reference := range references {
-			for _, earlier := range references[:index] {
-				expectOriginal(t, reference, earlier, false)
+			if isRefused(reference, references[:index]) {
+				t.Errorf("%q is refused after %q", reference, references[:index])
 			}
 		}
 	}
 }
 
-// TestUnknownWordAtANumberHidesIt shows a note that has the form of a code such as 1001-Miete.
-func TestUnknownWordAtANumberHidesIt(t *testing.T) {
-	var violation error
-	if !slices.Contains(lookalike.OriginalFinder{}.ListOriginals("1001-geprüft"), "1001") {
-		violation = errors.New(`"1001" is no original of "1001-geprüft"`)
+// generateWord returns 3 to 9 letters of one script, which need not be a word of any language.
+func generateWord(random *rand.Rand) string {
+	alphabets := []string{"hkqwzüé", "HKQWZÖ", "бджлфыя", "γδθλξψ", "بتحصقم", "あかさたなは", "済確認払処理"}
+	alphabet, word := []rune(alphabets[random.IntN(len(alphabets))]), make([]rune, 3+random.IntN(7))
+	for index := range word {
+		word[index] = alphabet[random.IntN(len(alphabet))]
 	}
-	knownissue.ExpectFailure(t, "noted-reference-pays-twice", violation)
+	return string(word)
+}
+
+func selectText(random *rand.Rand, texts ...string) string { return texts[random.IntN(len(texts))] }
+
+func generateReference(random *rand.Rand) string {
+	number := random.IntN(100_000)
+	return selectText(random, fmt.Sprint(number), fmt.Sprint("INV-", number), fmt.Sprint("INV", number), fmt.Sprint("FX/2027/", number),
+		fmt.Sprintf("%s %d", generateWord(random), number), generateWord(random), fmt.Sprintf("%x-%x", random.Uint32(), number))
+}
+
+func TestAnyWordsAroundAReferenceAreANote(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateNote := func() string {
+		word := generateWord(random)
+		return selectText(random, word, word, word+" "+generateWord(random), word+" 10/01 "+word, word+" out", "x", "P")
+	}
+	separators := []string{" ", "-", "_", "/", ".", ";", ": ", " - ", " (", "#"}
+	for range 20_000 {
+		original := generateReference(random)
+		prefix, suffix := generateNote()+selectText(random, separators...), selectText(random, separators...)+generateNote()
+		changed := selectText(random, prefix+original, original+suffix, prefix+original+suffix)
+		if isPlainNumber := strings.Trim(original, "0123456789") == ""; isPlainNumber && random.IntN(4) == 0 {
+			changed = selectText(random, original+generateWord(random), generateWord(random)+original)
+		}
+		if len(changed) <= 64 && !isRefused(changed, []string{original}) {
+			t.Errorf("%q is not refused after %q", changed, original)
+		}
+	}
+	for changed, original := range map[string]string{
+		"1001-geprüft": "1001", "LOAN-9-secured": "LOAN-9", "INV-1-x": "INV-1", "INV-4 went out": "INV-4", "INV-1 paid 2": "INV-1", "INV-1 checked by desk 2": "INV-1", "geprüft von Anna 2027-03-15": "3-15",
+	} {
+		if !isRefused(changed, []string{original}) {
+			t.Errorf("%q is not refused after %q", changed, original)
+		}
+	}
+	if !isRefused("geprüft INV-2", []string{"INV-2", "geprüft INV-1"}) {
+		t.Error("a counter in the original makes a note a series")
+	}
+}
+
+func TestGeneratedSeriesIsNeverRefused(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	start := time.Date(2026, time.October, 1, 0, 0, 0, 0, time.UTC)
+	formatDate := func(layout string) func(int) string {
+		return func(index int) string { return start.AddDate(0, index, 0).Format(layout) }
+	}
+	for range 1000 {
+		name, label, separator := generateReference(random), generateWord(random), selectText(random, " ", "-", "/", "_")
+		counters := []func(int) string{
+			strconv.Itoa, formatDate("2006-01"), formatDate("20060102"), formatDate("Jan 2006"), formatDate("January"),
+			func(index int) string { return fmt.Sprintf("Q%d", index) }, func(index int) string { return string(rune('A' + index - 1)) },
+			func(index int) string { return fmt.Sprintf("%s %02d", label, index) },
+		}
+		// The first payment may lack the counter.
+		formatCounter, earlier := counters[random.IntN(len(counters))], []string{name}
+		for index := 2; index <= 12; index++ {
+			reference := name + separator + formatCounter(index)
+			if isRefused(reference, earlier) {
+				t.Errorf("%q is refused after %q", reference, earlier)
+			}
+			earlier = append(earlier, reference)
+		}
+	}
 }
 
 func TestReferencesWithNamesHaveFewOriginals(t *testing.T) {
-	for _, format := range []string{"Иванов%c-01", "Smith%c.01", "Lohn A%c Müller 01", "Salary A%c Smith 2027-02-01"} {
+	const rowCount, maxMeanCount = 10_000, 20
+	for _, format := range []string{"Иванов%c-01", "Smith%c.01", "Lohn A%c Müller 01", "Salary A%c Smith 2027-02-01", "INV-12-Smith%c"} {
 		var references []string
-		for letter := 'а'; letter <= 'я'; letter++ {
-			references = append(references, fmt.Sprintf(format, letter))
+		for index := range rowCount {
+			references = append(references, fmt.Sprintf(format, 'а'+rune(index%32)))
 		}
-		if originals := lookalike.NewOriginalFinder(slices.Values(references)).ListOriginals(references[0]); len(originals) > 10 {
-			t.Errorf("%q has %d originals, expected at most 10", references[0], len(originals))
+		finder, count := lookalike.NewOriginalFinder(slices.Values(references)), 0
+		for _, reference := range references {
+			count += len(finder.ListOriginals(reference))
+		}
+		if count > maxMeanCount*rowCount {
+			t.Errorf("%d references such as %q have %d originals, expected at most %d each", rowCount, references[0], count, maxMeanCount)
 		}
 	}
 }
 
 func TestTextThatIsLongerThanAnyReferenceIsNotSearched(t *testing.T) {
-	if originals := (lookalike.OriginalFinder{}).ListOriginals(strings.Repeat("paid 1 ", 20)); len(originals) != 0 {
+	if originals := new(lookalike.OriginalFinder).ListOriginals(strings.Repeat("paid 1 ", 20)); len(originals) != 0 {
 		t.Errorf("a text of 140 bytes has %d originals, expected none", len(originals))
 	}
 }
@@ -113,7 +192,7 @@ func TestTextThatIsLongerThanAnyReferenceIsNotSearched(t *testing.T) {
 func FuzzListOriginals(f *testing.F) {
 	f.Add("[paid] 2.led \xff")
 	f.Fuzz(func(t *testing.T, reference string) {
-		for _, original := range (lookalike.OriginalFinder{}).ListOriginals(reference) {
+		for _, original := range new(lookalike.OriginalFinder).ListOriginals(reference) {
 			if lookalike.Fold(original) == lookalike.Fold(reference) {
 				t.Errorf("%q has its own lookalike %q as an original", reference, original)
 			}
@@ -125,7 +204,7 @@ func BenchmarkListOriginals(b *testing.B) {
 	for _, reference := range []string{"INV-100234", "20270110", "run-abc-123", "550e8400-e29b-41d4-a716-446655440000"} {
 		b.Run(reference, func(b *testing.B) {
 			for b.Loop() {
-				lookalike.OriginalFinder{}.ListOriginals(reference)
+				new(lookalike.OriginalFinder).ListOriginals(reference)
 			}
 		})
 	}

@@ -21,7 +21,8 @@ func (c *consortium) submitRows(expectedExitCode int, flags string, rows ...stri
 func TestChangedReferenceOfAPaymentIsRefused(t *testing.T) {
 	c := startConsortium(t)
 	formatRow := func(amount int, reference string) string { return fmt.Sprintf("101,201,%d,USD,%q", amount, reference) }
-	changedForms := map[string]string{"INV-1": "PAID inv-1", "INV-2": "#INV-2", "INV-3": "INV-3;ok", "3-15": "2027-03-15", "1-2": "2.led", "12345": "12,345", "12:30": "12:30:00"}
+	changedForms := map[string]string{"INV-1": "PAID inv-1", "INV-2": "#INV-2", "INV-3": "INV-3;ok", "3-15": "2027-03-15", "1-2": "2.led", "12345": "12,345", "12:30": "12:30:00",
+		"1001": "1001-geprüft", "INV-4": "INV-4 went out"}
 	var originalRows, changedRows, furtherRows []string
 	for original, changed := range changedForms {
 		originalRows, changedRows, furtherRows = append(originalRows, formatRow(1, original)), append(changedRows, formatRow(1, changed)), append(furtherRows, formatRow(2, changed))
@@ -33,19 +34,81 @@ func TestChangedReferenceOfAPaymentIsRefused(t *testing.T) {
 			expectText(t, output, fmt.Sprintf("reference %q may be what a marker or a spreadsheet has made of %q", changed, original))
 		}
 	}
-	expectBalance(t, c.Directory, "201", "1000007.00")
+	expectBalance(t, c.Directory, "201", "1000009.00")
 
 	// Another amount, the next of a series, and a second row of one file are further payments.
 	c.submitRows(0, "", append(furtherRows, formatRow(1, "INV-10"), formatRow(1, "INV-1/2"))...)
 	c.submitRows(0, "", formatRow(1, "INV-1"), formatRow(1, "INV-1 fee"))
 	c.submitRows(0, "", formatRow(1, "INV-1 fee"))
-	expectBalance(t, c.Directory, "201", "1000024.00")
+	expectBalance(t, c.Directory, "201", "1000030.00")
+
+	// A labelled counter continues a series if it is the second, or follows one that is used or in the file.
+	expectText(t, c.submitRows(2, "", formatRow(1, "INV-2 part 3")), `has made of "INV-2"`)
+	c.submitRows(0, "", formatRow(1, "INV-2 part 2"), formatRow(1, "INV-2 part 3"))
+	c.submitRows(0, "", formatRow(1, "INV-2 part 4"))
+	expectBalance(t, c.Directory, "201", "1000033.00")
 
 	// An original that waits may still pay, and one that has ended without settlement may be tried again.
 	c.submitRows(3, "--queue --deadline 1h", formatRow(5000000, "BIG-1"))
 	expectText(t, c.submitRows(2, "", formatRow(5000000, "BIG-1 again")), "status waiting")
 	c.runOnline(0, "instruction cancel BIG-1 --firm firm00")
 	expectText(t, c.submitRows(1, "", formatRow(5000000, "BIG-1 again")), "insufficient_funds")
+}
+
+func TestChangedReferenceOfAPostIsRefused(t *testing.T) {
+	c := startConsortium(t)
+	c.runOnline(0, "mandate grant 101 --house firm03 --daily-cap 100 --expiry 24h --firm firm00")
+	cyclePath := writeTemporaryFile(t, "cycle.csv", "account,direction,amount,asset\n101,debit,3,USD\n201,credit,3,USD\n\n")
+	for _, command := range []struct {
+		text, reference string
+		exitCode        int
+	}{
+		{"group post 101:201:1:USD 101:301:1:USD --firm firm00", "G-1", 0},
+		{"group post 101:201:9:USD 301:101:1:USD --firm firm00", "G-5", 3},
+		{"instruction post 101:201:2:USD --follow --firm firm00", "I-1", 0},
+		{"instruction post 301:101:8:USD --firm firm00", "I-5", 3},
+		{"cycle submit " + cyclePath + " --follow --firm firm03", "C-1", 0},
+	} {
+		c.runOnline(command.exitCode, command.text+" --deadline 1h --reference %s", command.reference)
+		expectText(t, c.runOnline(2, command.text+" --deadline 1h --reference %s-geprüft", command.reference), fmt.Sprintf("has made of %q", command.reference))
+	}
+	expectText(t, c.submitRows(2, "", "101,301,1,USD,G-1 done"), `has made of "G-1"`)
+	c.runOnline(0, "group post 101:201:1:USD --firm firm00 --deadline 1h --reference G-1-geprüft")
+	c.runOnline(0, "cycle submit %s --follow --firm firm03 --deadline 1h --reference C-1/2", cyclePath)
+	c.runOnline(0, "instruction cancel I-5 --firm firm00")
+	c.runOnline(3, "instruction post 301:101:8:USD --firm firm00 --deadline 1h --reference I-5-again")
+
+	postTrade := func(exitCode int, firm, other, reference, tradeID, flags string) string {
+		text := fmt.Sprintf("reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n%s,%s,%s,101,201,10,USD\n\n", reference, tradeID, other)
+		return c.runOnline(exitCode, "trade post %s --deadline 1h --firm %s "+flags, writeTemporaryFile(t, "trades.csv", text), firm)
+	}
+	postTrade(3, "firm00", "firm01", "S-1", "3-15", "")
+	expectText(t, postTrade(2, "firm00", "firm01", "S-2", "2027-03-15", ""), `trade_id "2027-03-15"`, "status pending")
+	postTrade(0, "firm01", "firm00", "B-1", "3-15", "--follow")
+	for firm, other := range map[string]string{"firm00": "firm01", "firm01": "firm00"} {
+		expectText(t, postTrade(2, firm, other, "NEW", "3-15 affirmed", "--dry-run"), `has made of "3-15"`, "status settled")
+	}
+	expectText(t, postTrade(2, "firm01", "firm00", "B-1 sent", "T-9", ""), `has made of "B-1"`)
+	postTrade(0, "firm00", "firm01", "S-1", "3-15", "")
+	postTrade(3, "firm00", "firm01", "S-2", "3-16", "")
+	expectBalance(t, c.Directory, "201", "1000020.00")
+}
+
+func TestChangedReturnIDOfAMessageFileIsRefused(t *testing.T) {
+	c := startConsortium(t)
+	sample, err := os.ReadFile(gatewaySamplePath)
+	requireNoError(t, err)
+	submitReturn := func(exitCode int, id string) string {
+		text := strings.NewReplacer("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>"+id+"</RtrId>", "</PmtId>", "",
+			"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(string(sample))
+		return c.runOnline(exitCode, "transfer submit %s --agents %s", writeTemporaryFile(t, "return.xml", text), gatewayAgentsPath)
+	}
+	submitReturn(0, "RETURN-2027-0001")
+	for _, id := range []string{"RETURN-2027-0001 resent", "sent once more RETURN-2027-0001"} {
+		expectText(t, submitReturn(2, id), `/RETURN-2027-0001"`)
+	}
+	submitReturn(0, "RETURN-2027-0002")
+	expectBalance(t, c.Directory, "201", "1002500.00")
 }
 
 func TestOnlyTheEarlierPaymentItselfExemptsAMarkedRow(t *testing.T) {
@@ -137,7 +200,10 @@ func TestRerunWithADurationReturnsTheFirstResult(t *testing.T) {
 	expectText(t, c.runOnline(0, post), "by an earlier run", groupID)
 	expectText(t, c.runOnline(0, grant, "100", "24h"), "by an earlier run")
 	expectText(t, c.runOnline(1, grant, "100", "1h"), "refused")
-	expectText(t, c.runOnline(1, grant, "100", "25h"), "refused")
+	for _, duration := range []string{"25h", "24h5m", "24h1s", "23h59m"} {
+		expectText(t, c.runOnline(1, grant, "100", duration), "refused")
+	}
+	expectText(t, c.runOnline(1, strings.Replace(post, "8h", "8h1m", 1)), "refused")
 	expectText(t, c.runOnline(1, grant, "200", "24h"), "refused")
 	expectText(t, c.runOnline(1, grant, "100", "2099-01-01T00:00Z"), "refused")
 	expectBalance(t, c.Directory, "201", "1000009.00")

@@ -175,11 +175,13 @@ func (r *actionRun) executeAction(value action.Action) error {
 	if err == nil {
 		result, isDecided, err = r.client.FindActionResult(ctx, r.key.Firm, r.reference, value)
 	}
-	if err == nil && !isDecided {
-		err = r.checkSideEffects(value)
-	}
 	if err != nil {
 		return newNotSubmittedError(err)
+	}
+	if !isDecided {
+		if err := r.checkNewAction(value); err != nil {
+			return err
+		}
 	}
 	// The SDK would report a missing role only after the whole reference window.
 	if !isDecided && (r.isDryRun || preview.GetStatus() == types.StatusUnauthorized.String()) {
@@ -215,6 +217,18 @@ func (r *actionRun) executeAction(value action.Action) error {
 		return err // It is not joined with reportErr, whose exit status may be exitOpen and which has no message.
 	}
 	return reportErr
+}
+
+// checkNewAction applies the command's own refusals to an action whose reference is unused.
+func (r *actionRun) checkNewAction(value action.Action) error {
+	refusals, err := payment.CheckOriginalPosts(r.command.Context(), r.client, r.key.Firm, []client.ActionRequest{{Reference: r.reference, Action: value}})
+	if refusals[0] != nil {
+		return newUsageError(fmt.Errorf("nothing was submitted: %w", refusals[0]))
+	}
+	if err = cmp.Or(err, r.checkSideEffects(value)); err != nil {
+		return newNotSubmittedError(err)
+	}
+	return nil
 }
 
 // isAcceptedStatus reports whether an action with the status of this name took effect.

@@ -36,17 +36,27 @@ func (f *deadlineFlag) Set(text string) (err error) {
 	return err
 }
 
+// getDurationMark returns the milliseconds of the time that restoreFirstTime makes of the duration. The time of a block
+// shows a duration only to within maxExecutionDelay, and the mark tells apart those that differ by less than 1,000 s.
+func (f *deadlineFlag) getDurationMark() types.Time {
+	return types.Time(f.duration / time.Second % 1000)
+}
+
 // restoreFirstTime replaces a duration by the time that it gave in the first run with the reference of r, unless that run had another duration.
-// The time is part of the content of a posted group and a mandate.
+// The time is part of the content of a posted group and a mandate. In a first run, it rises by less than a second.
 func restoreFirstTime[A action.Action](f *deadlineFlag, r *actionRun, getTime func(A) types.Time) error {
-	if f.duration == 0 || !r.command.Flags().Changed("reference") {
+	if f.duration == 0 {
+		return nil
+	}
+	f.Time += (f.getDurationMark() + 1000 - f.Time%1000) % 1000
+	if !r.command.Flags().Changed("reference") {
 		return nil
 	}
 	first, blockTime, err := r.client.FindFirstAction(r.command.Context(), r.key.Firm, r.reference)
 	if err != nil {
 		return &exitError{exitFailure, newNotSubmittedError(err)}
 	}
-	if value, isSameKind := first.(A); isSameKind {
+	if value, isSameKind := first.(A); isSameKind && getTime(value)%1000 == f.getDurationMark() {
 		delay := blockTime.ToTime().Sub(getTime(value).ToTime().Add(-f.duration))
 		if delay >= -maxClockDifference && delay <= maxExecutionDelay {
 			f.Time = getTime(value)

@@ -179,10 +179,11 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 		networkErr = nameErr
 	}
 	if networkErr == nil && !s.isTradeFile {
+		networkErr = file.FindOwners(s.command.Context(), c)
+	}
+	if networkErr == nil {
 		var refusal error
-		if networkErr = file.FindOwners(s.command.Context(), c); networkErr == nil {
-			refusal, networkErr = file.CompareWithHistory(s.command.Context(), c)
-		}
+		refusal, networkErr = file.CompareWithHistory(s.command.Context(), c)
 		if refusal != nil {
 			return nil, s.newFileRefusal(refusal)
 		}

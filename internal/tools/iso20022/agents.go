@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -35,7 +36,7 @@ func ReadAgents(path string) (Agents, error) {
 	if err != nil {
 		return nil, err
 	}
-	var tables Agents
+	var tables map[string]map[string]any
 	if err := toml.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &tables); err != nil {
 		if syntaxError, isSyntax := errors.AsType[*toml.DecodeError](err); isSyntax {
 			line, _ := syntaxError.Position()
@@ -48,12 +49,19 @@ func ReadAgents(path string) (Agents, error) {
 		if _, isRepeated := agents[normalizeAgent(name)]; isRepeated {
 			return nil, fmt.Errorf("%s: agent %s has two tables", path, normalizeAgent(name))
 		}
-		for currency := range accounts {
+		agents[normalizeAgent(name)] = map[string]types.AccountID{}
+		for currency, value := range accounts {
 			if !currencyPattern.MatchString(currency) {
 				return nil, fmt.Errorf("%s: agent %s has the key %q, expected a currency of three upper-case letters", path, name, currency)
 			}
+			// An integer of TOML ends at 2^63-1, so an account can also be a string.
+			_, isFloat := value.(float64)
+			account, err := strconv.ParseUint(fmt.Sprint(value), 10, 64)
+			if err != nil || isFloat {
+				return nil, fmt.Errorf("%s: the %s account of agent %s is %#v; expected tables with lines such as USD = 101 or USD = \"101\"", path, currency, name, value)
+			}
+			agents[normalizeAgent(name)][currency] = types.AccountID(account)
 		}
-		agents[normalizeAgent(name)] = accounts
 	}
 	return agents, nil
 }

@@ -156,10 +156,12 @@ func TestReturnAndItsStatusRequestHaveOneReference(t *testing.T) {
 func TestAgentsFileIsReadExactlyOrRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "agents.toml")
 	for content, expectedCause := range map[string]string{
-		"\uFEFF[aaaagb2l]\nUSD = 101\n":                 "",
-		"[AAAAGB2L]\nUSD = 1\n[AAAAGB2LXXX]\nEUR = 2\n": "two tables",
-		"[AAAAGB2L]\nusd = 101\n":                       "expected a currency",
-		"[AAAAGB2L]\nUSD = -1\n":                        "expected tables",
+		"\uFEFF[aaaagb2l]\nUSD = 101\n":                               "",
+		"[AAAAGB2L]\nUSD = 1\n[AAAAGB2LXXX]\nEUR = 2\n":               "two tables",
+		"[AAAAGB2L]\nusd = 101\n":                                     "expected a currency",
+		"[AAAAGB2L]\nUSD = \"101\"\nEUR = \"18446744073709551615\"\n": "",
+		"[AAAAGB2L]\nUSD = 101.0\n":                                   "USD account of agent AAAAGB2L",
+		"[AAAAGB2L]\nUSD = -1\n":                                      "expected tables",
 	} {
 		chaintest.Must(0, os.WriteFile(path, []byte(content), 0o600))
 		agents, err := ReadAgents(path)

@@ -24,6 +24,23 @@ func getReturnReference(uetr, returnID string) string {
 	return uetr + "#" + hex.EncodeToString(digest[:])[:maxVerbatimIDLength]
 }
 
+// ListReturnIDs returns the RtrId of each return of the payment message m, by reference.
+func (m *Message) ListReturnIDs() map[string]string {
+	ids := map[string]string{}
+	for _, transaction := range m.Transactions {
+		if _, isReturn := findUETR(transaction.Reference); isReturn {
+			ids[transaction.Reference] = transaction.transactionID
+		}
+	}
+	return ids
+}
+
+// ReplaceReturnID returns the reference of the return with returnID and the UETR of reference.
+func ReplaceReturnID(reference, returnID string) string {
+	uetr, _ := findUETR(reference)
+	return getReturnReference(uetr, returnID)
+}
+
 // findUETR returns the UETR of the reference of a payment or a return, and "" for any other reference.
 func findUETR(reference string) (uetr string, isReturn bool) {
 	if len(reference) < uetrLength {

@@ -42,13 +42,13 @@ func (m *Message) FindPayments(ctx context.Context, c *client.Client, firm strin
 	for offset, check := range checks {
 		queries[offset].Reference = check.reference
 	}
-	records, err := c.FindFirstUses(ctx, firm, queries)
+	isRecorded, err := c.CheckUses(ctx, firm, queries)
 	for offset, check := range checks {
 		switch {
 		case !payments[check.index].HasReceipt():
 		case err != nil:
 			payments[check.index] = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("look up other messages with the UETR: %w", err)}
-		case (records[offset].Status != "") != check.isExpected:
+		case isRecorded[offset] != check.isExpected:
 			refusePayment(check.index, check.refusal)
 		}
 	}

@@ -28,6 +28,8 @@ type historyCheck struct {
 	file   *File
 	client *client.Client
 	finder lookalike.OriginalFinder
+	// returnIDs has the RtrId of each return of a message, by reference.
+	returnIDs map[string]string
 	// listPayments returns the getPaymentKey of each row. The rows must have their final accounts.
 	listPayments func() map[types.ReferenceQuery]bool
 	// listReferences returns the references of the file.
@@ -50,11 +52,17 @@ func getPaymentKey(transfer *types.Transfer) types.ReferenceQuery {
 	return types.ReferenceQuery{Reference: lookalike.Fold(transfer.Reference), Terms: transfer.GetTerms()}
 }
 
-// CompareWithHistory follows FindOwners. It gives each row that was executed the accounts of that time. It returns the
+// CompareWithHistory follows FindOwners, except in a trade file. It gives each row that was executed the accounts of that time. It returns the
 // refusal of the file if an unused reference has a name that is not known or fields that the chain lacks, or is an earlier payment's with a marker or in
 // a spreadsheet's format. err means that the ledger did not answer.
 func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusal, err error) {
+	if f.isTradeFile {
+		return f.checkOriginalTrades(ctx, c)
+	}
 	check := &historyCheck{file: f, client: c, refusals: map[int]error{}, restoredOwners: map[types.AccountID]string{}}
+	if f.message != nil {
+		check.returnIDs = f.message.ListReturnIDs()
+	}
 	check.listPayments = sync.OnceValue(func() map[types.ReferenceQuery]bool {
 		payments := make(map[types.ReferenceQuery]bool, len(f.Rows))
 		for index := range f.Rows {
@@ -88,11 +96,16 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 		}
 	}
 	maps.Copy(f.owners, check.restoredOwners)
+	return f.joinRefusals(check.refusals), nil
+}
+
+// joinRefusals returns the first of refusals, which are by line, or nil.
+func (f *File) joinRefusals(refusals map[int]error) error {
 	var errs []error
-	for _, line := range slices.Sorted(maps.Keys(check.refusals))[:min(len(check.refusals), maxListedRows)] {
-		errs = append(errs, &tablefile.LineError{Line: line, Cause: check.refusals[line]})
+	for _, line := range slices.Sorted(maps.Keys(refusals))[:min(len(refusals), maxListedRows)] {
+		errs = append(errs, &tablefile.LineError{Line: line, Cause: refusals[line]})
 	}
-	return tablefile.AddPath(f.Path, errors.Join(errs...)), nil
+	return tablefile.AddPath(f.Path, errors.Join(errs...))
 }
 
 func (f *File) newPayment(row *tablefile.TransferRow) firstuse.Payment {

@@ -3,55 +3,128 @@ package payment
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// checkOriginals looks up the possible originals of the references of rows. No spreadsheet has saved a message.
-func (h *historyCheck) checkOriginals(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
-	var queries []types.Transfer
-	var queryRows []*tablefile.TransferRow
-	for index := 0; index < len(rows) && h.file.message == nil; index++ {
-		originals := h.finder.ListOriginals(rows[index].Reference)
-		if rows[index].HasDefaultCredit && h.client.HasPredecessorUses(firm) {
-			originals = append(originals, rows[index].Reference) // restoreAccounts has seen only this chain's lookalikes.
+const earlierChainText = " of an earlier chain"
+
+// findTypedText returns the part of reference that a person or a spreadsheet can have changed, and the function that makes a
+// reference of such a text. In a message that is only an RtrId, because the reader refuses any change of a UETR's form.
+func (h *historyCheck) findTypedText(reference string) (text string, getReference func(string) string) {
+	if h.file.message == nil {
+		return reference, func(text string) string { return text }
+	}
+	return h.returnIDs[reference], func(text string) string { return iso20022.ReplaceReturnID(reference, text) }
+}
+
+// listOriginals returns the texts that row may have been paid under.
+func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm string, row *tablefile.TransferRow) []string {
+	text, _ := h.findTypedText(row.Reference)
+	originals := finder.ListOriginals(text)
+	if row.HasDefaultCredit && h.file.message == nil && h.client.HasPredecessorUses(firm) {
+		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
+	}
+	return originals
+}
+
+// selectNewRows omits the rows whose references are used. A chain before protocol 3 answers no other query of their rerun.
+func (h *historyCheck) selectNewRows(ctx context.Context, firm string, rows []*tablefile.TransferRow) (newRows []*tablefile.TransferRow, _ error) {
+	queries := make([]types.Transfer, len(rows))
+	for index, row := range rows {
+		queries[index] = new(h.file.newPayment(row)).GetQuery()
+	}
+	isUsed, err := h.client.CheckUses(ctx, firm, queries)
+	for index := range isUsed {
+		if !isUsed[index] {
+			newRows = append(newRows, rows[index])
 		}
-		for _, original := range originals {
-			if types.ValidateReference(original) == nil {
-				query := new(h.file.newPayment(rows[index])).GetQuery()
-				query.Reference = original
-				queries, queryRows = append(queries, query), append(queryRows, rows[index])
+	}
+	return newRows, err
+}
+
+// checkOriginals looks up the possible originals of the unused references of rows.
+func (h *historyCheck) checkOriginals(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
+	finder := h.finder
+	if !slices.ContainsFunc(rows, func(row *tablefile.TransferRow) bool { return len(h.listOriginals(new(finder), firm, row)) > 0 }) {
+		return nil
+	}
+	rows, err := h.selectNewRows(ctx, firm, rows)
+	if err != nil {
+		return err
+	}
+	var queries []types.Transfer
+	var suspects []suspectRow
+	for index, row := range rows {
+		if originals := h.listOriginals(&finder, firm, row); len(originals) > 0 {
+			query := new(h.file.newPayment(row)).GetQuery()
+			_, getReference := h.findTypedText(row.Reference)
+			for _, original := range originals {
+				if query.Reference = getReference(original); types.ValidateReference(query.Reference) == nil {
+					queries, suspects = append(queries, query), append(suspects, suspectRow{row: row, original: original})
+				}
 			}
 		}
 		if len(queries) >= lookupRowCount || index == len(rows)-1 {
-			if err := h.checkQueries(ctx, firm, queries, queryRows); err != nil {
+			if err := h.checkQueries(ctx, firm, queries, suspects); err != nil {
 				return err
 			}
-			queries, queryRows = nil, nil
+			queries, suspects = queries[:0], suspects[:0]
 		}
 	}
 	return nil
 }
 
-// suspectRow is a row whose reference has a used original. predecessorPayment is nil if this chain has that use.
+// suspectRow is a row whose reference may stem from original. predecessorPayment is nil unless an earlier chain has that.
 type suspectRow struct {
 	row                *tablefile.TransferRow
+	original           string
 	predecessorPayment *client.PredecessorPayment
+}
+
+// newOriginalError is the refusal of text in the field kind. terms compares it with original, whose result is earlier.
+func newOriginalError(kind, text, original, terms string, earlier *client.Result, chain, remedy string) error {
+	return fmt.Errorf("%s %q may be what a marker or a spreadsheet has made of %q, %s, and has the status %s at %d:%d%s; "+
+		"restore that %[1]s or omit the payment. Only if this is a further payment, %[9]s",
+		kind, text, original, terms, earlier.Status, earlier.Height, earlier.Index, chain, remedy)
 }
 
 func (s suspectRow) newRefusal(earlier *client.Result) error {
 	var original, chain string
 	terms, remedy := "which has the same accounts and amount", "give it a reference that does not contain or resemble that one"
 	if s.predecessorPayment == nil {
-		original = earlier.GetOutcome().GetReference()
-	} else if original, chain = s.predecessorPayment.Reference, " of an earlier chain"; !s.predecessorPayment.HasSameTerms {
+		original, remedy = earlier.GetOutcome().GetReference(), "add the earlier row unchanged to this file, where it pays nothing again, or "+remedy
+	} else if original, chain = s.predecessorPayment.Reference, earlierChainText; !s.predecessorPayment.HasSameTerms {
 		terms, remedy = "which may have paid the same amount to an earlier default account", "state its credit_account, or "+remedy
 	}
-	return fmt.Errorf("reference %q may be what a marker or a spreadsheet has made of %q, %s, and has the status %s at %d:%d%s; "+
-		"restore that reference or delete the row. Only if this is a further payment, %s",
-		s.row.Reference, original, terms, earlier.Status, earlier.Height, earlier.Index, chain, remedy)
+	return newOriginalError("reference", s.row.Reference, original, terms, earlier, chain, remedy)
+}
+
+// listQueries returns query under each of references that is valid.
+func listQueries(query types.Transfer, references []string) (queries []types.Transfer) {
+	for _, query.Reference = range references {
+		if types.ValidateReference(query.Reference) == nil {
+			queries = append(queries, query)
+		}
+	}
+	return queries
+}
+
+// findAnyUses reports for each of queryLists whether the firm has used one of its queries.
+func findAnyUses(ctx context.Context, c *client.Client, firm string, queryLists [][]types.Transfer) ([]bool, error) {
+	uses, err := c.CheckUses(ctx, firm, slices.Concat(queryLists...))
+	isUsed := make([]bool, len(queryLists))
+	for index := 0; index < len(queryLists) && err == nil; index++ {
+		isUsed[index] = slices.Contains(uses[:len(queryLists[index])], true)
+		uses = uses[len(queryLists[index]):]
+	}
+	return isUsed, err
 }
 
 // findPredecessorPayment returns what may be the payment of row under the reference original on an earlier chain, unless the file lists that too.
@@ -66,36 +139,66 @@ func (h *historyCheck) findPredecessorPayment(firm string, row *tablefile.Transf
 	return earlier
 }
 
-// checkQueries refuses each of rows whose reference is unused, if its query finds the same payment, which has settled
-// or still may. After a failure, a new reference is the way to try again.
-func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, rows []*tablefile.TransferRow) error {
+// isListed reports whether the file has the payment of row under reference.
+func (h *historyCheck) isListed(row *tablefile.TransferRow, reference string) bool {
+	transfer := row.Transfer
+	transfer.Reference = reference
+	return h.listPayments()[getPaymentKey(&transfer)]
+}
+
+// checkQueries refuses the row of each of candidates whose query finds the same payment, which has settled or still may,
+// unless the row is a repeat or continues a series. After a failure, a new reference is the way to try again.
+func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) error {
 	uses, err := h.client.FindFirstUses(ctx, firm, queries)
 	if err != nil {
 		return err
 	}
 	var earlierUses []client.Result
 	var suspects []suspectRow
-	var ownQueries []types.Transfer
-	for index := range uses {
-		payment, first := h.file.newPayment(rows[index]), uses[index].GetOutcome()
-		// A file that has both payments lists two, of which a crash may have left one unsent.
-		if uses[index].Err != nil || (payment.Matches(first, nil) && !h.listPayments()[getPaymentKey(&first.Transfer)]) {
-			earlierUses, suspects, ownQueries = append(earlierUses, uses[index]), append(suspects, suspectRow{row: rows[index]}), append(ownQueries, payment.GetQuery())
+	var exemptions [][]types.Transfer
+	addSuspect := func(suspect suspectRow, earlier client.Result) {
+		text, getReference := h.findTypedText(suspect.row.Reference)
+		references := []string{suspect.row.Reference}
+		for _, predecessor := range lookalike.ListPredecessors(text, suspect.original) {
+			if references = append(references, getReference(predecessor)); h.isListed(suspect.row, getReference(predecessor)) {
+				return
+			}
 		}
-		if earlier := h.findPredecessorPayment(firm, rows[index], queries[index].Reference); earlier != nil {
-			earlierUses = append(earlierUses, client.Result{Status: client.StatusSettled, Height: earlier.Height, Index: earlier.Index})
-			suspects, ownQueries = append(suspects, suspectRow{rows[index], earlier}), append(ownQueries, payment.GetQuery())
+		earlierUses, suspects = append(earlierUses, earlier), append(suspects, suspect)
+		exemptions = append(exemptions, listQueries(new(h.file.newPayment(suspect.row)).GetQuery(), references))
+	}
+	for index, candidate := range candidates {
+		// A file that has both payments lists two, of which a crash may have left one unsent.
+		switch first := uses[index].GetOutcome(); {
+		case uses[index].Err != nil,
+			first != nil && first.Action != nil && !h.isListed(candidate.row, first.GetReference()),
+			first != nil && new(h.file.newPayment(candidate.row)).Matches(first, nil) && !h.listPayments()[getPaymentKey(&first.Transfer)]:
+			addSuspect(candidate, uses[index])
+		}
+		if earlier := h.findPredecessorPayment(firm, candidate.row, queries[index].Reference); earlier != nil {
+			addSuspect(suspectRow{candidate.row, candidate.original, earlier}, client.Result{Status: client.StatusSettled, Height: earlier.Height, Index: earlier.Index})
 		}
 	}
-	ownUses, err := h.client.FindFirstUses(ctx, firm, ownQueries)
+	isPost := make([]bool, len(earlierUses))
+	for index := range earlierUses {
+		isPost[index] = earlierUses[index].HasReceipt() && earlierUses[index].GetOutcome().Action != nil
+	}
+	isExempt, err := findAnyUses(ctx, h.client, firm, exemptions)
 	if err == nil {
 		err = h.client.FindEnds(ctx, earlierUses)
 	}
 	for index := 0; index < len(suspects) && err == nil; index++ {
 		switch suspect, earlier := suspects[index], &earlierUses[index]; {
-		case ownUses[index].Status != "" || h.client.FindPredecessorPayment(firm, &suspect.row.Transfer, false) != nil:
+		case isExempt[index] || slices.ContainsFunc(exemptions[index], func(query types.Transfer) bool {
+			return h.client.FindPredecessorPayment(firm, &query, false) != nil
+		}):
 		case earlier.Err != nil:
 			h.recordErrors(suspect.row, nil, fmt.Errorf("an earlier payment may have the original of this reference: %w", earlier.Err))
+		case isPost[index]:
+			var legs []action.GroupRow
+			if legs, err = listLiveRows(ctx, h.client, firm, earlier); slices.Contains(legs, newGroupRow(&suspect.row.Transfer)) {
+				h.recordErrors(suspect.row, suspect.newRefusal(earlier), nil)
+			}
 		case earlier.Status == client.StatusSettled || earlier.IsOpen():
 			h.recordErrors(suspect.row, suspect.newRefusal(earlier), nil)
 		}

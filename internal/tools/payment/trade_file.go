@@ -60,6 +60,21 @@ func (f *File) newTradeRequest(trade rowRange) client.ActionRequest {
 	return client.ActionRequest{Reference: legs[0].Reference, Action: post, IsReferenceOriginal: true}
 }
 
+// checkOriginalTrades is CompareWithHistory for a trade file.
+func (f *File) checkOriginalTrades(ctx context.Context, c *client.Client) (refusal, err error) {
+	trades := f.listTrades()
+	requests := make([]client.ActionRequest, len(trades))
+	for index, trade := range trades {
+		requests[index] = f.newTradeRequest(trade)
+	}
+	refusals, err := CheckOriginalPosts(ctx, c, f.firms[0], requests)
+	refusalsByLine := map[int]error{}
+	for index, refusal := range refusals {
+		refusalsByLine[f.Rows[trades[index].first].Line] = refusal
+	}
+	return f.joinRefusals(refusalsByLine), err
+}
+
 func (s *Settlement) postTrades(ctx context.Context, c *client.Client) {
 	for trades := range slices.Chunk(s.File.listTrades(), maxPendingTrades) {
 		requests := make([]client.ActionRequest, len(trades))
