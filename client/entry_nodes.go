@@ -108,7 +108,12 @@ func (p *nodePool) selectEntryNode(previousNodes []*node, queue *firmQueue) *nod
 		nearCount = min(nearCount, max(blamelessCount, nodeCount))
 	}
 	start := queue.index * foreignEntryNodeCount % nearCount
-	selected := queue.foreignNodes.selectNodes(slices.Concat(candidates[start:nearCount], candidates[:start]), nodeCount, len(previousNodes) == 0)
+	ordered := slices.Concat(candidates[start:nearCount], candidates[:start])
+	// A witness serves each firm's nodes at a bounded rate, so a large firm needs many operators, even distant ones.
+	if nodeCount > foreignEntryNodeCount {
+		ordered = append(ordered, slices.DeleteFunc(candidates[nearCount:], func(n *node) bool { return n.getRoundTrip() == 0 })...)
+	}
+	selected := queue.foreignNodes.selectNodes(ordered, nodeCount, len(previousNodes) == 0)
 	return selected[p.selectionCount.Add(1)%uint64(len(selected))]
 }
 
@@ -118,14 +123,14 @@ type foreignNodeSet struct {
 	nodes []*node
 }
 
-// selectNodes returns up to count of candidates, those of the set first. If isComplete, no suitable node is missing from
+// selectNodes returns up to count of candidates, of different operators if possible, and those of the set first. If isComplete, no suitable node is missing from
 // candidates, and the result becomes the set.
 func (s *foreignNodeSet) selectNodes(candidates []*node, count int, isComplete bool) []*node {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	kept := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !slices.Contains(candidates, n) })
 	if isComplete || len(kept) == 0 {
-		kept = append(kept, excludeNodes(candidates, kept)...)
+		kept = alternateOperators(append(kept, excludeNodes(candidates, kept)...))
 	}
 	if kept = kept[:min(len(kept), count)]; isComplete || len(s.nodes) == 0 {
 		s.nodes = kept
