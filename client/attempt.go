@@ -141,6 +141,7 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func(att
 			}
 		}
 		a.recordWindows(response.GetWindows())
+		a.node.recordProcessingTime(time.Duration(response.GetProcessingTimeMs()) * time.Millisecond)
 		report(event)
 	}
 	if err := stream.Err(); err != nil {

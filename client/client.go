@@ -72,9 +72,11 @@ type firm struct {
 	ownNodes       []*node
 	selectionCount atomic.Uint64
 	ownChecks      ownCheckHistory
-	checks         checkQueue
-	queue          *firmQueue
-	ends           endWatcher
+	// ownCheckDelay is that of the reference checks at own nodes.
+	ownCheckDelay peakDelay
+	checks        checkQueue
+	queue         *firmQueue
+	ends          endWatcher
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }

@@ -190,10 +190,9 @@ func (d *delivery) startWatches(ctx context.Context) {
 	}
 }
 
-// selectWatchNode returns a node whose receipts arrive sooner than those of entryNode, or nil. The rows of an overloaded firm
-// wait for the window of its entry node, which a watch does not return.
+// selectWatchNode returns a node whose receipts arrive sooner than those of entryNode, or nil.
 func (d *delivery) selectWatchNode(entryNode *node) *node {
-	if d.queue.commits.getProgress().isOverloaded() && !entryNode.isTooSlowAsEntry() {
+	if !d.isLagWorthCopies(entryNode, 0) {
 		return nil
 	}
 	// The nodes of one operator may share the slow machine.

@@ -195,3 +195,15 @@ func TestRequestsThatOutlastAStallOfTheChainReturnToTheirNode(t *testing.T) {
 	f.flush(c)
 	f.requireStatus(client.StatusSettled, results...)
 }
+
+func TestBatchesLeaveAnOwnNodeThatReportsALongQueue(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{processingTimeMs: 2500}, 0)
+	c := f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Minute})
+	for index := 0; f.getSubmissionCount() == f.nodes[0].submissionCount.Load(); index++ {
+		if f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, fmt.Sprint("row-", index), 1))...); index == 100 {
+			t.Fatal("all submissions went to the own node")
+		}
+	}
+}

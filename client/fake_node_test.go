@@ -31,6 +31,8 @@ type nodeFaults struct {
 	roundTrip time.Duration
 	// submitTimeout, if set, ends each submission with outcome_unknown.
 	submitTimeout time.Duration
+	// processingTimeMs is what the node claims for each submission.
+	processingTimeMs uint32
 	// lagHeights keeps the node that many blocks behind the chain.
 	lagHeights int
 	// frozenHeight, if set, cuts the node off at that height.
@@ -247,7 +249,7 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			n.update(func() { n.pool = append(n.pool, batch) })
 		}
 	}
-	response.Windows = faults.listWindows()
+	response.Windows, response.ProcessingTimeMs = faults.listWindows(), faults.processingTimeMs
 	return n.sendResults(ctx, response, pending, stream)
 }
 

@@ -47,6 +47,9 @@ func (f *firm) getIndexNodes() []*node {
 	if len(listed) > 0 {
 		alternateOperators(listed[1:])
 	}
+	// A lagging own node still saves the requests to a quorum, unless its answers are slow too.
+	hasSlowOwnChecks := f.ownCheckDelay.getDelay() >= maxEntryLag
+	listed = moveToFront(listed, func(n *node) bool { return !n.isTooSlowAsEntry() || (n.isOwnedBy(f.Firm) && !hasSlowOwnChecks) })
 	return append(listed, unlisted...)
 }
 
@@ -61,7 +64,11 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 		send: func(ctx context.Context, n *node) (*indexAnswer, error) {
 			n.openRequestCount.Add(1)
 			defer n.openRequestCount.Add(-1)
+			startTime := time.Now()
 			answer, err := c.askIndexInParts(ctx, n, f, transfers, minHeight)
+			if n.isOwnedBy(f.Firm) {
+				f.ownCheckDelay.recordDelay(time.Since(startTime) - n.getTransitTime())
+			}
 			if err != nil {
 				if refusal := n.convertError(err); isPermanent(refusal) {
 					f.checks.recordRefusal(ctx, c.getQuorum(f.Firm).newError(refusal))

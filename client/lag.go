@@ -13,6 +13,10 @@ import (
 const (
 	// From minWatchLag on, another node is asked for the receipts. From maxEntryLag on, another one gets the batches.
 	minWatchLag, maxEntryLag = 100 * time.Millisecond, 200 * time.Millisecond
+	// minOverloadLag replaces both for the batches that an overloaded firm has already sent.
+	minOverloadLag = time.Second
+	// burstProcessingTime is what a healthy node may take for the requests that follow a block.
+	burstProcessingTime = 300 * time.Millisecond
 	// maxLagHeights bounds the rises that a heightClock remembers, and how far a lag lowers the checked height.
 	maxLagHeights = 8
 )
@@ -50,23 +54,45 @@ func (c *Client) recordHeight(n *node, height types.Height, sendTime time.Time) 
 	n.lag.recordDelay(c.chain.clock.getTimeAbove(height, sendTime) - time.Duration(c.pool.networkDelay.Load()))
 }
 
+// recordProcessingTime applies the claim of n about one submission. An entry node without spare CPU can commit in time, because
+// its queue of requests throttles its firm.
+func (n *node) recordProcessingTime(claim time.Duration) {
+	n.queueDelay.recordDelay(claim - burstProcessingTime)
+}
+
 func (n *node) hasLag() bool { return n.lag.getDelay() >= minWatchLag }
 
-func (n *node) isTooSlowAsEntry() bool { return n.lag.getDelay() >= maxEntryLag }
+// getEntryDelay estimates how much later than at a prompt node the batches that n admits get their receipts.
+func (n *node) getEntryDelay() time.Duration { return max(n.lag.getDelay(), n.queueDelay.getDelay()) }
 
-func (n *node) isPromptEntry() bool { return n.isHealthy() && !n.isAvoidedAsEntry() && !n.hasLag() }
+func (n *node) hasEntryDelay() bool { return n.getEntryDelay() >= minWatchLag }
+
+func (n *node) isTooSlowAsEntry() bool { return n.getEntryDelay() >= maxEntryLag }
+
+// isLagWorthCopies reports whether n lags so far that the batches which it has should go to a second node. The rows of an
+// overloaded firm wait anyway, and so does every node's work while the chain is saturated.
+func (d *delivery) isLagWorthCopies(n *node, minLag time.Duration) bool {
+	if d.queue.commits.getProgress().isOverloaded() {
+		minLag = minOverloadLag
+	}
+	return n.lag.getDelay() >= minLag
+}
+
+func (n *node) isPromptEntry() bool {
+	return n.isHealthy() && !n.isAvoidedAsEntry() && !n.hasEntryDelay()
+}
 
 // isDelayedByLag reports whether the batches of a should leave a node that is too slow as an entry: a block that began after
 // they were sent lacks them, and a watch has had time to show that. It holds for only the first stall of a delivery.
 func (d *delivery) isDelayedByLag(a *attempt) bool {
-	return d.stallCount == 0 && a.node.isTooSlowAsEntry() && a.hasPendingBatch() && time.Since(a.sendTime) > d.stalls.blockInterval+a.upload.allowance &&
+	return d.stallCount == 0 && d.isLagWorthCopies(a.node, maxEntryLag) && a.hasPendingBatch() && time.Since(a.sendTime) > d.stalls.blockInterval+a.upload.allowance &&
 		d.chain.clock.getTimeAbove(a.sendHeight+1, time.Now()) > d.pool.getHedgeDelay()+time.Duration(d.pool.networkDelay.Load()) &&
 		slices.ContainsFunc(d.pool.nodes, (*node).isPromptEntry)
 }
 
-// preferPromptNodes returns those of nodes that have no lag, or else those that are not too slow as an entry, or else all.
+// preferPromptNodes returns those of nodes that have no delay, or else those that are not too slow as an entry, or else all.
 func preferPromptNodes(nodes []*node) []*node {
-	for _, isExcluded := range []func(*node) bool{(*node).hasLag, (*node).isTooSlowAsEntry} {
+	for _, isExcluded := range []func(*node) bool{(*node).hasEntryDelay, (*node).isTooSlowAsEntry} {
 		if prompt := slices.DeleteFunc(slices.Clone(nodes), isExcluded); len(prompt) > 0 {
 			return prompt
 		}

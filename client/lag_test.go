@@ -124,12 +124,26 @@ func TestUploadsAtOneSlowNodeDoNotSuspendTheProbes(t *testing.T) {
 		link := new(uplink)
 		slow, fast := &newFirmQueue(nil, link, 2).uploads, &newFirmQueue(nil, link, 2).uploads
 		slow.startUpload(1 << 20)
-		if delay := link.getProbeDelay(); delay != maxUploadAllowance {
+		if delay, isLinkFull := link.getProbeDelay(); delay != maxUploadAllowance || !isLinkFull {
 			t.Errorf("without any answer the delay is %s, expected %s", delay, maxUploadAllowance)
 		}
 		fast.startUpload(8 << 20).recordAnswer(0)
-		if delay := link.getProbeDelay(); delay != 500*time.Millisecond {
+		if delay, isLinkFull := link.getProbeDelay(); delay != 500*time.Millisecond || isLinkFull {
 			t.Errorf("after answers to 4 MiB a second the delay is %s, expected 500ms", delay)
+		}
+	})
+}
+
+func TestChecksLeaveLaggingOwnNodesOnlyIfThoseAnswerSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newLagFixture()
+		f.firm.trustedNodes = f.pool.nodes
+		f.runChain(3, map[*node]time.Duration{f.own: 900 * time.Millisecond, f.sibling: 900 * time.Millisecond}, nil)
+		if f.firm.getIndexNodes()[0] != f.own {
+			t.Error("the checks left an own node that answers promptly")
+		}
+		if f.firm.ownCheckDelay.recordDelay(time.Second); f.firm.getIndexNodes()[0] != f.other {
+			t.Error("the checks stay at an own node that lags and answers slowly")
 		}
 	})
 }

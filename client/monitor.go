@@ -61,9 +61,9 @@ func (c *Client) monitorNodes() {
 			}
 		case <-probeTicker.C:
 			c.stalls.observeChain(c.chain.getHeight(), c.pendingRowCount.Load() > 0)
-			uploadDelay := c.pool.uplink.getProbeDelay()
+			uploadDelay, isLinkFull := c.pool.uplink.getProbeDelay()
 			if tickCount++; c.pendingRowCount.Load() > 0 {
-				c.startProbes(probes, answers, tickCount, uploadDelay)
+				c.startProbes(probes, answers, tickCount, uploadDelay, isLinkFull)
 				c.witnesses.renewSurvey()
 			}
 		}
@@ -72,7 +72,7 @@ func (c *Client) monitorNodes() {
 
 // startProbes probes the entry nodes, their standbys, lagging own nodes, and those with open requests or few probes. Every slowProbeFactor-th
 // tick adds those that are down, and one more in turn, whose distance may have changed. Behind slow uploads, only that tick sends probes.
-func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int, uploadDelay time.Duration) {
+func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int, uploadDelay time.Duration, isLinkFull bool) {
 	c.pool.updateNetworkDelay()
 	selected, _ := rankEntryNodes(preferPromptNodes(c.pool.getEntryCandidates()))
 	selected = selected[:min(len(selected), 1+standbyNodeCount)]
@@ -91,7 +91,7 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 			if silence := time.Since(probe.startTime) - n.getRoundTrip(); silence >= c.pool.getSilenceLimit(n)-probeInterval/10 {
 				c.pool.markSilent(n)
 			}
-		case uploadDelay > slowProbeFactor*probeInterval && tickCount%slowProbeFactor != 0:
+		case isLinkFull && tickCount%slowProbeFactor != 0:
 		case isNeeded || (probe.count < initialProbeCount && initialCount < maxInitialProbeCount):
 			if !isNeeded {
 				initialCount++

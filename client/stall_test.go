@@ -143,7 +143,7 @@ func (f *stallFixture) newDelivery(isAtOwnNode bool) *delivery {
 	c := &Client{pool: f.pool, chain: &chainTracker{height: 10}, stalls: stallDetector{pool: f.pool, blockInterval: time.Second}}
 	f.attempt.isAtOwnNode, f.attempt.overdueHeight, f.attempt.upload.window = isAtOwnNode, 1, &uploadWindow{uplink: new(uplink)}
 	f.attempt.node.receiptHeight.Store(10)
-	return &delivery{job: &job{Client: c}, attempts: []*attempt{f.attempt}, signingTime: time.Now()}
+	return &delivery{job: &job{Client: c}, queue: f.attempt.batches[0].getQueue(), attempts: []*attempt{f.attempt}, signingTime: time.Now()}
 }
 
 func TestOwnNodeKeepsItsBacklogWhileItDeliversReceipts(t *testing.T) {

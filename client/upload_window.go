@@ -120,16 +120,17 @@ type uplink struct {
 	samples []int64
 }
 
-// getProbeDelay returns how long the uploads may delay a probe. The monitor calls it once in each probeInterval. One slow node
+// getProbeDelay returns how long the uploads may delay a probe, and whether the link is too slow for frequent ones.
+// The monitor calls it once in each probeInterval. One slow node
 // lowers the rate of its firm's window, so the bytes that all nodes have just answered bound the result.
-func (l *uplink) getProbeDelay() time.Duration {
+func (l *uplink) getProbeDelay() (delay time.Duration, isLinkFull bool) {
 	const sampleCount = int(targetUploadTime / probeInterval)
 	l.samples = append(l.samples[max(len(l.samples)-sampleCount, 0):], l.answeredBytes.Load())
-	delay := max(time.Until(l.deadline.getTime()), 0)
+	delay = max(time.Until(l.deadline.getTime()), 0)
 	if rate := float64(l.samples[len(l.samples)-1]-l.samples[0]) / targetUploadTime.Seconds(); rate >= initialUploadRate {
-		return min(delay, time.Duration(2*float64(l.pendingBytes.Load())/rate*float64(time.Second)))
+		return min(delay, time.Duration(2*float64(l.pendingBytes.Load())/rate*float64(time.Second))), false
 	}
-	return delay
+	return delay, delay > slowProbeFactor*probeInterval
 }
 
 // latestTime holds the latest of the times that it was given. It is safe for concurrent use.

@@ -51,6 +51,8 @@ type call struct {
 	// workTime is the duration of the ended turns.
 	workTime      time.Duration
 	receivedBytes int
+	// receiveTime is when the whole request had arrived.
+	receiveTime time.Time
 	// isAdmitted is set once the call has had a turn. One that ends earlier, for any cause, is charged as a refusal.
 	isAdmitted bool
 	// responseBytes is the memory that is charged for the message being sent.

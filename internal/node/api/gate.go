@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -108,6 +109,7 @@ func (g *gate) admitRequest(ctx context.Context, c *call, request *http.Request)
 	}
 	c.setPhase(receivingPhase)
 	chunks, err := receiveBody(c, request)
+	c.receiveTime = time.Now()
 	c.setPhase(workingPhase)
 	if refusal := c.getRefusal(); refusal != nil {
 		return refusal

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -27,10 +28,13 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 	if err := checkCount("batches", len(request.Msg.Batches), zuvarov1.MaxSubmitBatches); err != nil {
 		return err
 	}
-	isSent := map[types.Height]bool{}
+	isSent, isFirstMessage := map[types.Height]bool{}, true
 	return s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), request.Msg,
 		func(call *submission, batches []*submittedBatch) error {
 			response, byteCount := call.newResponse(), 0
+			if isFirstMessage {
+				isFirstMessage, response.ProcessingTimeMs = false, uint32(time.Since(getCall(ctx).receiveTime).Milliseconds())
+			}
 			for _, batch := range batches {
 				result := s.convertResult(batch)
 				resultBytes := proto.Size(result)

@@ -438,3 +438,14 @@ func TestProofsOfFirstOutcomesAreOmittedOnRequest(t *testing.T) {
 		t.Errorf("first outcomes are %v with %d blocks, expected 3 positions at height 1 and no proof", firstOutcomes, len(stream.blocks))
 	}
 }
+
+func TestFirstMessageReportsTheProcessingTime(t *testing.T) {
+	const delayMs = 30
+	node := startTestNode(t, func(_ *testNode, d *Dependencies) {
+		d.CheckReadiness = func() error { time.Sleep(delayMs * time.Millisecond); return nil }
+	})
+	stream := node.openStream(newSubmitRequest(node.SignTransfers(0, 0, newTransfer(0, 1, 1, "a"))))
+	if reportedMs := (<-stream.messages).GetProcessingTimeMs(); reportedMs < delayMs {
+		t.Errorf("processing_time_ms is %d, expected at least %d", reportedMs, delayMs)
+	}
+}

@@ -147,8 +147,11 @@ type SubmitBatchesResponse struct {
 	// With requires_local_check: the batches whose references the node has found unused up to their checked heights
 	// since the previous message. For them, it is what an answer of CheckReferences would be.
 	CheckedBatchIndexes []uint32 `protobuf:"varint,5,rep,packed,name=checked_batch_indexes,json=checkedBatchIndexes,proto3" json:"checked_batch_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In the first message: the time since the node had received the whole request. Unlike the client's own measurement,
+	// it tells a node that is short of CPU from a slow link.
+	ProcessingTimeMs uint32 `protobuf:"varint,6,opt,name=processing_time_ms,json=processingTimeMs,proto3" json:"processing_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesResponse) Reset() {
@@ -214,6 +217,13 @@ func (x *SubmitBatchesResponse) GetCheckedBatchIndexes() []uint32 {
 		return x.CheckedBatchIndexes
 	}
 	return nil
+}
+
+func (x *SubmitBatchesResponse) GetProcessingTimeMs() uint32 {
+	if x != nil {
+		return x.ProcessingTimeMs
+	}
+	return 0
 }
 
 // FirmWindow is the flow control of one firm at one node, in the units of work of docs/formats.md.
@@ -2591,13 +2601,14 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\x120\n" +
 	"\x14requires_local_check\x18\x06 \x01(\bR\x12requiresLocalCheck\x124\n" +
 	"\x16accepts_merged_results\x18\a \x01(\bR\x14acceptsMergedResults\x12\"\n" +
-	"\ris_watch_only\x18\b \x01(\bR\visWatchOnly\"\x89\x02\n" +
+	"\ris_watch_only\x18\b \x01(\bR\visWatchOnly\"\xb7\x02\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\x12/\n" +
 	"\awindows\x18\x03 \x03(\v2\x15.zuvaro.v1.FirmWindowR\awindows\x12&\n" +
 	"\x0ftarget_delay_ms\x18\x04 \x01(\rR\rtargetDelayMs\x122\n" +
-	"\x15checked_batch_indexes\x18\x05 \x03(\rR\x13checkedBatchIndexes\"\x8a\x01\n" +
+	"\x15checked_batch_indexes\x18\x05 \x03(\rR\x13checkedBatchIndexes\x12,\n" +
+	"\x12processing_time_ms\x18\x06 \x01(\rR\x10processingTimeMs\"\x8a\x01\n" +
 	"\n" +
 	"FirmWindow\x12\x17\n" +
 	"\afirm_id\x18\x01 \x01(\rR\x06firmId\x12\x1d\n" +
