@@ -60,7 +60,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Shares by weight](weighted-shares.md). Continued in [attacks-at-saturation](attacks-at-saturation.md)
 - [Attacks and bursts on a saturated machine](attacks-at-saturation.md)
 - [Silent relays, false roots and bundles for the proposer alone](silent-relays.md)
-- [Validators that return together](returning-validators.md)
+- [Validators that return together](returning-validators.md). Replaced by [the traffic of a recovery](recovery-traffic.md): one rate for all served history, and shared downloads
 - [A minority of slow machines](slow-machines.md)
 - [False alarms turned an overload into a collapse](false-alarms-in-overload.md)
 - [Block limits, jobs and buffers](block-limits.md)

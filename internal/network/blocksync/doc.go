@@ -5,6 +5,12 @@
 // commit certificate, and nothing is applied or stored before it is verified. Sources are drawn by power, so faulty
 // validators get a minority of the requests however many they are.
 //
+// # Traffic
+//
+// All chunks for other machines leave at the one rate of uplinkBudget. Snapshots, and the blocks of a longer catch-up, come chunk by
+// chunk from several peers, among them the validators of the same site that need them too; see sharingGroup. Any other object, and
+// one whose shared download has failed, comes whole from one source, which is then answerable for it.
+//
 // # State sync
 //
 // A node with a block installs a snapshot only with a proof that the snapshot's history root extends its own. Every node
