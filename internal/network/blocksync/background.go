@@ -134,7 +134,7 @@ func (f *backgroundFetcher) tryStartRequest(request *backgroundRequest) bool {
 	source, isBusy := f.selectSource(request)
 	if source != nil {
 		request.first = f.startDownload(request, source)
-		request.hedgeDelay = max(minHedgeDelay, hedgeFactor*f.getMedianDuration(request.key.kind)) + request.first.getSlowStartTime()
+		request.hedgeDelay = max(minHedgeDelay, hedgeFactor*getMedian(f.durations[request.key.kind])) + request.first.getSlowStartTime()
 		request.cancelTimer = f.config.Loop.PostAfter(request.hedgeDelay, func() { f.hedgeRequest(request) })
 	} else if !isBusy {
 		request.cancelTimer = f.config.Loop.PostAfter(0, func() { request.done(nil, errNoSource) })
@@ -217,8 +217,7 @@ func (f *backgroundFetcher) finishDownload(request *backgroundRequest, finished 
 	f.abandonDownload(request.first)
 	f.stopDownloads(request)
 	finished.duration = now - finished.startTime
-	recent := f.durations[request.key.kind]
-	f.durations[request.key.kind] = append(recent[max(0, len(recent)+1-durationSampleCount):], finished.duration)
+	f.durations[request.key.kind] = appendSample(f.durations[request.key.kind], finished.duration)
 	f.config.Loop.RunInBackground(func() { err = request.verify(finished.chunks) }, func() {
 		if finished.chunks = nil; err != nil {
 			f.downloads.reportFailure(finished.source, request.key, err)
@@ -229,9 +228,14 @@ func (f *backgroundFetcher) finishDownload(request *backgroundRequest, finished 
 	})
 }
 
-// getMedianDuration returns 0 before the first download of kind.
-func (f *backgroundFetcher) getMedianDuration(kind objectKind) time.Duration {
-	if sorted := slices.Sorted(slices.Values(f.durations[kind])); len(sorted) > 0 {
+// appendSample keeps the last durationSampleCount.
+func appendSample(samples []time.Duration, sample time.Duration) []time.Duration {
+	return append(samples[max(0, len(samples)+1-durationSampleCount):], sample)
+}
+
+// getMedian returns 0 without samples.
+func getMedian(samples []time.Duration) time.Duration {
+	if sorted := slices.Sorted(slices.Values(samples)); len(sorted) > 0 {
 		return sorted[len(sorted)/2]
 	}
 	return 0

@@ -195,7 +195,8 @@ func (s *sharedDownloader) refreshMembers(object *sharedDownload) {
 		chunk := &chunks[index]
 		chunk.isRouted = chunk.isRouted && !isChanged
 		chunk.requests = slices.DeleteFunc(chunk.requests, func(request sharedRequest) bool {
-			return !s.isUsable(object, request.recipient, now) || !s.config.Network.IsConnected(request.recipient.id)
+			return !s.isUsable(object, request.recipient, now) || !s.config.Network.IsConnected(request.recipient.id) ||
+				(isChanged && request.route != holderRoute && s.group.hasFallenBehind(request.recipient, object.key))
 		})
 	}
 }

@@ -8,16 +8,23 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A request can wait for a busy uplink, or for a member's own download, and a copy would only add to both. So a peer is charged
-// only for the time in which nothing arrives at all, one chunk at a time is requested twice, and a peer is left only if that copy comes first.
+// A request can wait for a busy uplink, or for a member's own download, and a copy would only add to both. So a chunk is requested again
+// only if it takes far longer than the others, or its peer has often stood between this node and any progress. Few such copies are on
+// their way at a time, and a peer is left only if a copy comes first.
 const (
 	stallCheckInterval = 100 * time.Millisecond
 	// maxStallTime is what a holder may be charged in sum. Each further route adds as much, so the member next to a fault reacts first.
-	maxStallTime      = time.Second
+	maxStallTime = time.Second
+	// A chunk of the next hedgedHeightCount blocks is overdue after hedgeFactor times the median latency, at least minOverdueTime, and
+	// that again for each further route.
+	minOverdueTime    = 400 * time.Millisecond
+	hedgedHeightCount = 4
+	maxHedgeCount     = 4
+	// Each copy that comes second doubles these times, and each that comes first undoes that.
 	maxHedgeDoublings = 4
 	// A peer that was slower than a copy is not asked for minExclusionTime, which doubles each time. It may only have waited itself.
-	minExclusionTime      = time.Second
-	maxExclusionDoublings = 5
+	minExclusionTime      = 2 * time.Second
+	maxExclusionDoublings = 4
 	// A block fails after maxSharedDelay without a chunk. The few holders of a snapshot can all be faulty, so it fails once it is
 	// that far behind minSharedBytesPerSecond, if another is on offer and the rest would take maxRemainingTime. Each failure divides that rate by 4.
 	maxRemainingTime        = 20 * time.Second
@@ -32,22 +39,12 @@ type stallMonitor struct {
 	// delay is how far the arrivals are behind their lowest rate.
 	delay                        time.Duration
 	timeoutCount, hedgeDoublings int
-	// latencies are those of the last large chunks from other machines.
-	latencies [4]time.Duration
+	// latencies are those of the last large chunks from other machines. A minority of slow peers cannot raise their median.
+	latencies     []time.Duration
+	medianLatency time.Duration
 	// arrivalCount chunks have arrived since delay was last 0, at delayStartTime.
 	arrivalCount   int
 	delayStartTime time.Duration
-	hedge          sharedHedge
-}
-
-// getLatency returns the lowest of the recent latencies, which one slow peer cannot raise.
-func (m *stallMonitor) getLatency() time.Duration { return slices.Min(m.latencies[:]) }
-
-// sharedHedge is the second request for a chunk. object is nil if there is none.
-type sharedHedge struct {
-	object  *sharedDownload
-	index   int
-	endTime time.Duration
 }
 
 func (s *sharedDownloader) startMonitor() {
@@ -80,6 +77,7 @@ func (s *sharedDownloader) checkStalls() {
 		}
 	}
 	s.sendRequests()
+	s.hedgeOverdueChunks()
 	front, hasArrival := s.objects[frontIndex], monitor.hasArrival
 	// A node that still has blocks to execute loses nothing by the wait.
 	if monitor.hasArrival = false; front.key.kind == sharedBlockObject && types.Height(front.key.index) > s.local.getTip()+1 {
@@ -92,8 +90,7 @@ func (s *sharedDownloader) checkStalls() {
 	if monitor.delay == 0 {
 		monitor.arrivalCount, monitor.delayStartTime = 0, now
 	}
-	if monitor.delay += stallCheckInterval; monitor.delay <= maxSharedDelay+2*monitor.getLatency() {
-		s.hedgeStalledChunk(front)
+	if monitor.delay += stallCheckInterval; monitor.delay <= maxSharedDelay+2*monitor.medianLatency {
 		return
 	}
 	if remainingCount := len(front.chunks) - front.firstMissingIndex; (now-monitor.delayStartTime)*time.Duration(remainingCount) < maxRemainingTime*time.Duration(monitor.arrivalCount) {
@@ -124,33 +121,51 @@ func chargeStall(object *sharedDownload) {
 	}
 }
 
-func (s *sharedDownloader) hedgeStalledChunk(object *sharedDownload) {
-	monitor, now := &s.monitor, s.config.Loop.GetMonotonicTime()
-	if monitor.hedge.object == object && now < monitor.hedge.endTime {
-		return
+func (s *sharedDownloader) isOverdue(request sharedRequest, now time.Duration) bool {
+	monitor := &s.monitor
+	overdueTime := max(hedgeFactor*monitor.medianLatency, minOverdueTime) + minOverdueTime*time.Duration(request.route)
+	if len(monitor.latencies) == 0 {
+		overdueTime += maxStallTime
 	}
-	maxTime := max(maxStallTime<<monitor.hedgeDoublings, 2*monitor.getLatency())
-	for offset, chunk := range object.listPendingChunks() {
-		if len(chunk.requests) == 0 || slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool {
-			return request.recipient.stallTime < maxTime*time.Duration(1+request.route)
-		}) {
-			continue
-		}
-		source := s.selectHolder(object, func(candidate *peer) bool {
-			return !slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool { return request.recipient == candidate })
-		}, nil)
-		if source != nil {
-			monitor.hedge = sharedHedge{object, object.firstMissingIndex + offset, now + maxTime}
-			s.sendRequest(object, monitor.hedge.index, sharedRequest{recipient: source, route: holderRoute})
+	return now-request.sendTime >= overdueTime<<monitor.hedgeDoublings ||
+		(request.recipient.stallTime >= max(maxStallTime<<monitor.hedgeDoublings, 2*monitor.medianLatency)*time.Duration(1+request.route) && now-request.sendTime >= minOverdueTime)
+}
+
+func (s *sharedDownloader) hedgeOverdueChunks() {
+	now, hedgeCount := s.config.Loop.GetMonotonicTime(), 0
+	for _, object := range s.objects {
+		if object.key.kind == sharedBlockObject && types.Height(object.key.index) > s.local.getTip()+hedgedHeightCount {
 			return
+		}
+		for offset, chunk := range object.listPendingChunks() {
+			isOverdue := len(chunk.requests) > 0 && !slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool { return !s.isOverdue(request, now) })
+			if isOverdue {
+				s.hedgeChunk(object, object.firstMissingIndex+offset)
+			}
+			if isOverdue || len(chunk.requests) > 1 {
+				if hedgeCount++; hedgeCount == maxHedgeCount {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *sharedDownloader) hedgeChunk(object *sharedDownload, index int) {
+	requests := object.chunks[index].requests
+	isUnasked := func(candidate *peer) bool {
+		return !slices.ContainsFunc(requests, func(request sharedRequest) bool { return request.recipient == candidate })
+	}
+	if len(requests) < maxHedgeCount {
+		if source := s.selectHolder(object, isUnasked, nil); source != nil {
+			s.sendRequest(object, index, sharedRequest{recipient: source, route: holderRoute})
 		}
 	}
 }
 
 func (s *sharedDownloader) recordLatency(latency time.Duration) {
-	latencies := s.monitor.latencies[:]
-	copy(latencies[1:], latencies)
-	if latencies[0] = latency; latency <= maxChunkLatency {
+	s.monitor.latencies = appendSample(s.monitor.latencies, latency)
+	if s.monitor.medianLatency = getMedian(s.monitor.latencies); latency <= maxChunkLatency {
 		s.windowGrowth = min(s.windowGrowth+1, maxSharedWindow-initialSharedWindow)
 	} else {
 		s.windowGrowth = max(s.windowGrowth-1, minSharedWindow-initialSharedWindow)
@@ -173,14 +188,15 @@ func (s *sharedDownloader) recordArrival(object *sharedDownload, response *chunk
 	if len(requests) == 1 {
 		return
 	}
-	if monitor.hedge.object == object && monitor.hedge.index == index {
-		monitor.hedge = sharedHedge{}
-	}
 	if senderIndex == 0 {
 		sender.stallTime, monitor.hedgeDoublings = 0, min(monitor.hedgeDoublings+1, maxHedgeDoublings)
 		return
 	}
+	monitor.hedgeDoublings = max(monitor.hedgeDoublings-1, 0)
 	for _, request := range requests[:senderIndex] {
+		if s.config.Loop.GetMonotonicTime() < request.recipient.exclusionEndTime {
+			continue
+		}
 		s.config.Logger.Debug("peer is too slow for shared downloads", "peer", request.recipient.id)
 		slow := request.recipient
 		slow.exclusionEndTime, slow.exclusionCount = s.config.Loop.GetMonotonicTime()+minExclusionTime<<slow.exclusionCount, min(slow.exclusionCount+1, maxExclusionDoublings)

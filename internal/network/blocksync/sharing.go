@@ -18,6 +18,9 @@ const (
 	noticeLifetime = 3 * noticeInterval
 	// noticeAnswerTime is how long the members of a site take to answer a new one.
 	noticeAnswerTime = 30 * time.Millisecond
+	// A node asks no member that is over maxMemberLag heights behind it, or else the slowest would set the pace of the site.
+	// It renews its notice after noticeHeightCount heights.
+	maxMemberLag, noticeHeightCount = 4, 2
 )
 
 // membership is what a node has announced. Each part holds until its end time.
@@ -56,7 +59,7 @@ type sharingGroup struct {
 // announceCatchUp starts or renews this node's membership for the blocks after tip.
 func (g *sharingGroup) announceCatchUp(tip types.Height) {
 	now := g.config.Loop.GetMonotonicTime()
-	if isNew := now >= g.own.catchUpEndTime; isNew || now >= g.own.catchUpEndTime-noticeLifetime+noticeInterval || tip > g.own.tip+maxCatchUpWindow {
+	if isNew := now >= g.own.catchUpEndTime; isNew || now >= g.own.catchUpEndTime-noticeLifetime+noticeInterval || (tip >= g.own.tip+noticeHeightCount && now >= g.own.catchUpEndTime-noticeLifetime+noticeInterval/2) {
 		g.own.tip, g.own.catchUpEndTime = tip, now+noticeLifetime
 		if g.sendNotices(objectKey{kind: catchUpNoticeObject, index: uint64(tip)}) && isNew {
 			g.readyTime = now + noticeAnswerTime
@@ -112,11 +115,16 @@ func (g *sharingGroup) handleNotice(sender *peer, key objectKey) {
 	}
 }
 
+// hasFallenBehind reports whether candidate is no member for the object with key because of its lag.
+func (g *sharingGroup) hasFallenBehind(candidate *peer, key objectKey) bool {
+	return key.kind == sharedBlockObject && candidate.membership.tip+maxMemberLag < g.local.getTip()
+}
+
 // listMembers returns the usable members for the object with key.
 func (g *sharingGroup) listMembers(key objectKey) (members []member) {
 	now := g.config.Loop.GetMonotonicTime()
 	for _, candidate := range g.peers.list {
-		if candidate.membership.needsSoon(key, now) && now >= candidate.exclusionEndTime && g.config.IsAtSite(candidate.id) {
+		if candidate.membership.needsSoon(key, now) && !g.hasFallenBehind(candidate, key) && now >= candidate.exclusionEndTime && g.config.IsAtSite(candidate.id) {
 			members = append(members, member{candidate, g.config.IsOnMachine(candidate.id)})
 		}
 	}

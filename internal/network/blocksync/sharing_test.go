@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -212,4 +213,38 @@ func TestStateSyncEndsBehindASlowLinkAmongDifferentOffers(t *testing.T) {
 	cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject || key.kind == sharedBlockObject })
 	node := cluster.startLocatedNode(3, simnet.Location{Machine: 1})
 	cluster.waitUntil(3*time.Minute, "state sync", func() bool { return node.installCount > 0 })
+}
+
+// The members of one machine send late and execute slowly, as on a host without processor time.
+func TestSlowMachineDoesNotHoldUpItsSite(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const heightCount, executionTime = 40, 200 * time.Millisecond
+	cluster := newSiteCluster(t, 2, 1e9/8)
+	cluster.rowCount = 2 * largeBlockRows
+	cluster.extendChain(heightCount, cluster.healthy...)
+	cluster.startReturningNodes()
+	for index, node := range cluster.returning {
+		applyBlock, delay := node.config.ApplyBlock, executionTime
+		if index < nodesPerMachine {
+			delay *= 5
+		}
+		node.config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
+			node.config.Loop.PostAfter(delay, func() { applyBlock(block, certificate, done) })
+		}
+	}
+	countBytes := cluster.network.Intercept
+	cluster.network.Intercept = func(sent *simnet.Message) bool {
+		isSlow := sent.From.Location == cluster.returning[0].config.Network.(*simnet.Endpoint).Location && sent.From.Location != sent.To.Location
+		if countBytes(sent); isSlow && len(sent.Payload) > minRequestBytes {
+			cluster.network.Deliver(*sent, 1500*time.Millisecond)
+			return false
+		}
+		return true
+	}
+	startTime := cluster.GetTime()
+	cluster.waitForTip(time.Minute, cluster.returning[nodesPerMachine:])
+	elapsed, copyCount := cluster.GetTime()-startTime, float64(cluster.siteBytes)/float64(heightCount*len(cluster.history[0].Block.AppendTo(nil)))
+	if t.Logf("%v, %.1f copies", elapsed, copyCount); elapsed > heightCount*executionTime*3/2 || copyCount > 2 {
+		t.Errorf("expected at most 1.5 times the execution, and 2 copies of the blocks")
+	}
 }

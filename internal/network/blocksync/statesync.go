@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// snapshotSampleCount offers are drawn and the most recent is taken, which shortens the replay.
+	// snapshotSampleCount offers are drawn and the cheapest is taken.
 	snapshotSampleCount = 24
 	// maxBlockFailures failed downloads of the next block make any newer snapshot acceptable: the
 	// peers may have pruned the block.
@@ -194,8 +194,8 @@ func (s *stateSync) advanceStateSync() {
 	}
 }
 
-// selectSnapshotSource prefers the snapshot that the site downloads, and then a recent one. Faulty peers can always
-// claim the most recent one, so after a failure the choice is by power alone.
+// selectSnapshotSource prefers the snapshot that the site downloads, and then a cheap one. Faulty peers can always
+// claim the cheapest, so after a failure the choice is by power alone.
 func (s *stateSync) selectSnapshotSource() *peer {
 	if !slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight > s.local.getTip() }) {
 		return nil
@@ -219,11 +219,22 @@ func (s *stateSync) selectSnapshotSource() *peer {
 		if sample == nil {
 			break
 		}
-		if best == nil || sample.snapshotHeight > best.snapshotHeight {
+		if best == nil || s.estimateCost(sample) < s.estimateCost(best) {
 			best = sample
 		}
 	}
 	return best
+}
+
+// estimateCost returns the bytes of the blocks after the snapshot of source, and of what each of its holders sends to two sites.
+func (s *stateSync) estimateCost(source *peer) float64 {
+	holderCount := 0
+	for _, entry := range s.peers.list {
+		if entry.snapshotHeight == source.snapshotHeight {
+			holderCount++
+		}
+	}
+	return float64(s.local.getTarget()-source.snapshotHeight)*float64(max(s.blockBytes, chunkBytes)) + 2*float64(source.snapshotBytes)/float64(holderCount)
 }
 
 // getMaxSnapshotBytes bounds the memory that a false offer can fill, by the median size among the

@@ -191,6 +191,7 @@ func newComponents(shared *services) *Syncer {
 // Start begins to look for peers that are ahead and for missing history.
 func (s *Syncer) Start() {
 	s.config.Loop.Post(func() {
+		s.catchUp.recentBlockBytes, _ = s.config.Store.GetFullHistory().ReadBlockSize(s.local.getTip()) // It is 0 without a block.
 		s.runProbeTimer()
 		s.history.runHistoryTimer()
 		s.backfill.pauseBackfill(backfillRetryInterval)
