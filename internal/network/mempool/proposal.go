@@ -25,6 +25,9 @@ type CutRequest struct {
 	Round  types.Round
 	// BudgetFraction, from 0 to 1, is the part of the block that may be filled by now.
 	BudgetFraction float64
+	// IsExecutionBehind says that this node lags in executing the earlier cuts. The budget is then an overestimate, as after an idle
+	// period, so the block grows beyond the chain's best recent throughput only by the bundles of small shares.
+	IsExecutionBehind bool
 	// IsDeferred, if set, selects bundles that this block must not include. It must not call the Mempool.
 	IsDeferred func(*types.Bundle) bool
 }
@@ -94,6 +97,9 @@ func (m *Mempool) takeOwedBundles(request *CutRequest, cut *Cut) {
 func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 	budget, maxCost := m.getBudget(), m.view.Parameters.MaxBlockWork
 	allowance := max(types.Work(request.BudgetFraction*float64(budget)), min(minBudget, budget))
+	if request.IsExecutionBehind {
+		allowance = min(allowance, max(m.draft.totalCost, minBudget, types.Work(request.BudgetFraction*targetUtilization*slices.Max(m.meter.throughputs[:]))))
+	}
 	equalShare := allowance / types.Work(m.config.Ledger.GetFirmCount())
 	lastTreeTime := m.getNow()
 	if m.config.Broadcast.AreLinksSlow() {

@@ -28,6 +28,8 @@ const (
 	// lastSlicePeriod is about the time that the slice before the last needs to arrive and execute.
 	lastSlicePeriod          = 25 * time.Millisecond
 	verificationPollInterval = 8 * time.Millisecond
+	// maxExecutionLag exceeds the time in which a proposer executes a cut of a block that it can check in time.
+	maxExecutionLag = 200 * time.Millisecond
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
 	minSlicesPerInterval = 4
 	// maxSlicesPerInterval lengthens it when blocks are rare, so that the last cut finds free slice indexes.
@@ -53,6 +55,14 @@ type draft struct {
 	lastDeferredDeadline types.Time
 	// earliestAt is when the pace allows the block, and maxAge the longest time that one of its bundles has waited.
 	earliestAt, maxAge time.Duration
+	// endRowCount is what Assembler.GetExecutedRowCount will be after slices, and unexecutedCuts has the cuts that it has not reached.
+	endRowCount    uint64
+	unexecutedCuts []publishedCut
+}
+
+type publishedCut struct {
+	time        time.Duration
+	endRowCount uint64
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -68,7 +78,7 @@ func (b *Builder) Build(view *schedule.View, request consensus.BuildBlock) {
 	b.loop.Post(func() {
 		current := &draft{
 			view: view, round: request.Round, startedAt: b.loop.GetMonotonicTime(), dueAt: request.DueAt,
-			lastDeferredDeadline: request.LastDeferredDeadline, earliestAt: request.EarliestAt,
+			lastDeferredDeadline: request.LastDeferredDeadline, earliestAt: request.EarliestAt, endRowCount: b.assembler.GetExecutedRowCount(),
 		}
 		// A fast clock in every quorum refuses any open deadline, so every other late round has none.
 		if request.Round > schedule.FirstUnfilteredRound && request.Round%2 == 0 {
@@ -135,14 +145,27 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) mempool.Cut {
 	}
 	cut := b.assembler.config.Mempool.TakeBundles(mempool.CutRequest{
 		Height: current.view.GetHeight(), Round: current.round, BudgetFraction: budgetShare, IsDeferred: b.newDeadlineFilter(current),
+		IsExecutionBehind: b.isExecutionBehind(current),
 	})
 	for bundles := cut.Bundles; len(bundles) > 0 && len(current.slices) < types.MaxBlockSlices; {
 		bundleCount := countSliceBundles(bundles)
 		slice := types.NewBundleSlice(bundles[:bundleCount:bundleCount])
 		b.publishPart(current, uint32(len(current.slices)), &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isVerified: true})
 		current.slices, bundles = append(current.slices, slice), bundles[bundleCount:]
+		for _, batch := range slice.Batches {
+			current.endRowCount += uint64(batch.GetRowCount())
+		}
 	}
+	current.unexecutedCuts = append(current.unexecutedCuts, publishedCut{b.loop.GetMonotonicTime(), current.endRowCount})
 	return cut
+}
+
+// isExecutionBehind reports whether this node has not executed a cut that it published maxExecutionLag ago.
+func (b *Builder) isExecutionBehind(current *draft) bool {
+	for len(current.unexecutedCuts) > 0 && current.unexecutedCuts[0].endRowCount <= b.assembler.GetExecutedRowCount() {
+		current.unexecutedCuts = current.unexecutedCuts[1:]
+	}
+	return len(current.unexecutedCuts) > 0 && b.loop.GetMonotonicTime() >= current.unexecutedCuts[0].time+maxExecutionLag
 }
 
 // newDeadlineFilter selects each bundle with a deadline that falls between the parent's time and this block's.

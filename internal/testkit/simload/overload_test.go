@@ -69,3 +69,16 @@ func TestOverloadOfTheEntryNodesLinksCostsOnlyTheExcess(t *testing.T) {
 		t.Errorf("expected 65%% of %d transfers a second:\n%v", capacity, report)
 	}
 }
+
+// The idle validators have measured nothing, and assume a budget of 30 times their capacity.
+func TestFirstBlockOfAnOverloadHasOnlyWhatItsProposerExecutesInTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const maxQuietLatency = 3 * time.Second
+	cluster := modelchain.Must(NewCluster(Options{
+		Seed: 1, Topology: simnet.NewLocalTopology(), ValidatorCount: 8, ValidatorsPerMachine: 8, CoresPerMachine: 1, BlockInterval: time.Second,
+	}))
+	report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 62_000, QuietTransfersPerSecond: 200, TransfersPerBatch: 50, Duration: 3 * time.Second}))
+	if report.GetQuietLatency(1) > maxQuietLatency {
+		t.Errorf("expected the quiet firm's batches within %v:\n%v", maxQuietLatency, report)
+	}
+}
