@@ -81,6 +81,8 @@ type Mempool struct {
 	round types.Round
 	// proposers holds the distinct proposers of this round and the next, and the probable ones of the next height's first two.
 	proposers []transport.PeerID
+	// longLeadEndHeight is the last height with a doubled lead.
+	longLeadEndHeight types.Height
 
 	store      store
 	inbox      inbox
@@ -167,6 +169,7 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 			cost += getCost(bundle, &m.view.Parameters)
 		}
 	}
+	m.updateLead()
 	m.meter.addBlock(m.getNow(), cost, m.view.Parameters.GetBlockInterval(), m.config.Machine)
 	if m.lag.addCommit(m.getNow(), m.meter.lastBusyTime); m.lag.isLagging() {
 		m.config.Overlay.ReportLag()

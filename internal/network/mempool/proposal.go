@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -101,17 +100,14 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 		allowance = min(allowance, max(m.draft.totalCost, minBudget, types.Work(request.BudgetFraction*targetUtilization*slices.Max(m.meter.throughputs[:]))))
 	}
 	equalShare := allowance / types.Work(m.config.Ledger.GetFirmCount())
-	lastTreeTime := m.getNow()
-	if m.config.Broadcast.AreLinksSlow() {
-		lastTreeTime -= limits.SlowLinkLead
-	}
+	hasHadLead := m.newLeadTest()
 	var totalWeight uint64
 	for _, owner := range m.store.shares {
 		owner.weight = m.weights.getShareWeight(owner.key)
 		totalWeight += owner.weight.value
 	}
 	for active := slices.Clone(m.store.shares); ; {
-		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil || owner.next.treeTime > lastTreeTime }); len(active) == 0 {
+		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil || !hasHadLead(owner) }); len(active) == 0 {
 			return
 		}
 		owner := slices.MinFunc(active, func(left, right *share) int {

@@ -24,8 +24,8 @@ type creditSize struct{ ownHeights, meanHeights float64 }
 var (
 	// With usualCredit a rate can double in each height, and holds if all work misses a block.
 	usualCredit = creditSize{2, 1}
-	// Excess work waits unverified for busy processors, but it takes its part of a slow link.
-	slowLinkCredit = creditSize{1.6, 0.3}
+	// Excess work waits unverified for busy processors, but it takes its part of a slow link. Work needs two heights there.
+	slowLinkCredit = creditSize{2.2, 0.3}
 	// overdueCredit covers a lost round.
 	overdueCredit = creditSize{stallHeightCount, 1}
 )

@@ -66,7 +66,7 @@ func TestHeadroomStaysAwayWhileABacklogLasts(t *testing.T) {
 }
 
 func TestSlowLinksLowerTheCreditOnlyBesideLateCommits(t *testing.T) {
-	for delay, expectedLimit := range map[time.Duration]types.Work{0: 174_000 + 30_000, 2 * time.Second: 19_000} {
+	for delay, expectedLimit := range map[time.Duration]types.Work{0: 174_000 + 30_000, 2 * time.Second: 25_000} {
 		slow := window{interval: time.Second, headroomFraction: 1, areLinksSlow: true}
 		for range rateBlockCount {
 			slow.addBlock(blockSample{duration: time.Second, work: 10_000, workByRoute: map[route]types.Work{{firm: 0}: 10_000}}, delay, true)

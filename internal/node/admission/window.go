@@ -66,7 +66,7 @@ func (w *window) getFirmSize(firm types.FirmID, heightAge time.Duration) types.W
 	switch {
 	case w.rates.isQuiet(firm):
 		headroomFraction = 1
-	case w.areLinksSlow && (w.isCongested() || w.wasLate || heightAge > w.getTargetDelay()):
+	case w.areLinksSlow && w.isCongested():
 		size, headroomFraction = slowLinkCredit, 0
 	case heightAge > w.getTargetDelay():
 		size, headroomFraction = overdueCredit, 0
@@ -107,7 +107,7 @@ func (w *window) addBlock(sample blockSample, delay time.Duration, hasBacklog bo
 	switch {
 	case w.rates.chainRate < float64(minWindow) && delay == 0:
 		w.headroomFraction, isLate = 1, false // An idle chain that is slow has no backlog.
-	case isStall:
+	case isStall || (isLate && w.areLinksSlow):
 		w.headroomFraction, w.congestedCount = 0, congestedBlockCount
 	case isLate && w.wasLate:
 		w.headroomFraction, w.congestedCount = w.headroomFraction/headroomDivisor, congestedBlockCount
