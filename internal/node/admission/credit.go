@@ -114,5 +114,5 @@ func (r *commitRates) isQuiet(firm types.FirmID) bool {
 }
 
 func (r *commitRates) getCredit(firm types.FirmID, size creditSize, heightTime time.Duration) types.Work {
-	return types.Work((size.ownHeights*r.firmRates[firm]+size.meanHeights*r.getMeanRate())*heightTime.Seconds())
+	return types.Work((size.ownHeights*r.firmRates[firm] + size.meanHeights*r.getMeanRate()) * heightTime.Seconds())
 }
