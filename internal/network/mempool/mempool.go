@@ -81,8 +81,6 @@ type Mempool struct {
 	round types.Round
 	// proposers holds the distinct proposers of this round and the next, and the probable ones of the next height's first two.
 	proposers []transport.PeerID
-	// longLeadEndHeight is the last height with a doubled lead.
-	longLeadEndHeight types.Height
 
 	store      store
 	inbox      inbox
@@ -95,6 +93,9 @@ type Mempool struct {
 	lag        lagDetector
 	audit      audit
 	statistics Statistics
+
+	// longLeadEndHeight is the last height with a doubled lead.
+	longLeadEndHeight types.Height
 }
 
 // New returns an empty Mempool that listens to config.Broadcast.
