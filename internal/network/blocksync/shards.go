@@ -39,6 +39,7 @@ type ReferenceLogs interface {
 // are imported downwards, because each is checked against the digest at its end, and gives the digest at its start.
 type shardSync struct {
 	*services
+	catchUp     *catchUp
 	fetcher     *backgroundFetcher
 	inventories *inventorySync
 	logs        ReferenceLogs
@@ -89,7 +90,8 @@ func (s *shardSync) advanceShards() {
 		active[gap.Log] = transfer
 		// The first firm is the node's own. The others get one slot each until the node can attest for it.
 		isOwnFirm, slotCount := gap.Log.Firm == gaps[0].Log.Firm, transfer.window.getSize()
-		if activeCount >= maxConcurrentLogs {
+		// Indexing takes the processors from catch-up, and a node that is far behind attests nothing.
+		if activeCount >= maxConcurrentLogs || s.catchUp.isFarBehind {
 			slotCount = 0
 		} else if isOwnFirmActive && !isOwnFirm {
 			slotCount = 1

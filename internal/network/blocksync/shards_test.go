@@ -282,3 +282,18 @@ func TestShardRequestBeyondOneShardIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsWaitWhileTheNodeIsFarBehind(t *testing.T) {
+	cluster, authentic := newTestCluster(t, 1, 2, 10), generateLog(referencelog.ID{Firm: 1}, 1<<20, 1)
+	cluster.extendChain(2*farLag, cluster.startLogHolder(0, authentic))
+	cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject })
+	node, wiped := cluster.startNode(1, nil), authentic.newWipedCopy()
+	cluster.waitUntil(time.Second, "the target", func() bool { return node.GetTarget() > 0 })
+	node.StartShardTransfer(memoryLogs{wiped}, nil)
+	gapLength := wiped.gapEnd.Length
+	if cluster.RunFor(5 * time.Second); wiped.gapEnd.Length != gapLength {
+		t.Fatal("a shard was imported before the catch-up")
+	}
+	cluster.network.Intercept = nil
+	cluster.waitForLog(10*time.Second, wiped, authentic)
+}

@@ -203,7 +203,7 @@ func (s *Syncer) Start() {
 func (s *Syncer) StartShardTransfer(logs ReferenceLogs, readArchivedShard func(id referencelog.ID, index int64) ([]byte, error)) {
 	s.server.referenceLogs = logs
 	shards := &shardSync{
-		services: s.services, fetcher: s.fetcher, logs: logs, readArchivedShard: readArchivedShard,
+		services: s.services, catchUp: s.catchUp, fetcher: s.fetcher, logs: logs, readArchivedShard: readArchivedShard,
 		inventories: &inventorySync{services: s.services, barrier: s.barrier, logs: logs},
 	}
 	s.config.Loop.Post(shards.runShardTimer)

@@ -1,0 +1,63 @@
+# The traffic of a recovery
+
+**Problem.** On 200 validators at 60,000 transfers a second, a quarter of the power was wiped. [Blocks stalled](time-table.md#faults-at-the-limits) although the others were a quorum,
+and 54 s later only half of the 100 voted. Validators that had been down for 15 s were still behind 15 s after their restart.
+
+**How we knew.** 48 validator processes on 12 emulated hosts, four sites 40 ms apart, uplinks of 40 Mbit/s, 170,000 accounts and 10,000 transfers a second: a sixth of the cluster's load and links,
+on 8 cores of a shared machine. The 24 validators of two sites, a quarter of the power, are wiped at second 50 and started at 53. A validator *is back* once it votes within one height of the chain, sampled every 2 s.
+Its snapshots have only two or three holders, against ten on the cluster, and a chunk takes six times as long, so this setup is the harder one for the links.
+
+## Causes
+
+- A snapshot was preferred only 100 heights ahead, however large the blocks. So the wiped validators replayed the whole chain.
+- Each took its own snapshot from one source, over one TCP connection, and started again after a timeout. Only regular snapshots were offered, which can be 200 heights old.
+- What a node served followed its spare processor time, with floors of 8 and 16 MiB/s. Five validators exceed their machine's link with that, and priorities hold only within one connection.
+- A validator that was far behind still became a root. Entry nodes sent it bundles that it could not check, and its site got none.
+- Without spare processor time, catch-up paused to two blocks an interval, so it gained one block a second.
+
+## The limit
+
+At 60,000 transfers a second a block has 4.2 MB, and a snapshot with a full window 165 MB. One copy for each of 100 validators is 16 GB, or 40 s of the spare uplinks of 20 machines.
+One copy for each machine is 8 s of them, and one for each site under 1 s, after which each returning machine sends about one copy within its site.
+A block took 0.1 s of one core of the development machine, in a flat profile. On the cluster, machines with five returning validators and no other limit reached 2 blocks a second.
+
+## Design
+
+**One rate.** Every chunk for another machine waits for a turn. The rate follows probes to three peers, at other sites if possible, of which the first prompt answer counts: a queue at this node delays all three,
+and a faulty or busy peer only its own. While a probe is overdue, only the floor is sent. The probe is a request for an object of an unknown kind, which 0.5.0 answers too.
+
+**Shared downloads.** A node tells its site that it is catching up, or which snapshot it takes, and later ones join that snapshot. Rendezvous hashing gives each chunk an owner on each machine and at the site.
+Validators save their snapshots at 40 offsets instead of 200, so that each has several holders, and offer restart snapshots too.
+
+**Other changes.** A snapshot is preferred to blocks of twice its bytes. A node that is far behind leaves the relay trees and fetches no shards, and backfill yields to its site's catch-up for 20 s.
+The pause of catch-up is gone; its gain had never been measured.
+
+| Rejected on paper | Why |
+|---|---|
+| The repair budget of pulls and retries, an eighth of the useful bytes | Catch-up needs a multiple of them. That budget bounds copies, and this rate what is sent once. Pulls do not wait for it, and their queue lowers it |
+| The kernel's round trip of the served connections | The client can raise it, and the simulator and proxies do not show it |
+| [Whole blocks from the tree parent](returning-validators.md), as before | A root sends eight copies of a block before any child can use it, and snapshots would need a second mechanism |
+| A manifest of chunk hashes, to blame a member | No certificate covers it, so it only moves the trust to one holder |
+| Skipping the signatures of certified blocks | They were 7% of a catch-up, and their check is what stops a node at an invalid block of a faulty quorum |
+
+## What each change gains
+
+Not measured yet.
+
+## Wrong guesses
+
+- **That pacing would be enough.** By itself it left a p99 of 6.3 s against 12.8, and nobody came back (one run each, wiped at second 60).
+- **That a failed request shows a faulty source.** A commit proof waited behind chunks and timed out. Its node then chose by power alone, and 24 validators took seven snapshots.
+  Proofs now skip the turns, and the first two such failures are forgiven.
+- **That a site's machines are equally fast.** On the cluster the hosts took 43% of two machines of ten. Each block needed chunks from them, so the site got one block a second with half of its processors idle.
+  A member that trails by over four heights is no longer asked, and late chunks are requested again in parallel. With one machine of three at a fifth of the speed, 40 simulated blocks take 11.1 s instead of 26.7; executing them takes 8.
+- **That the wiped validators' own requests cause the stall.** In one run it began before them, while their surplus roots doubled the entry nodes' traffic.
+
+## What remains
+
+- **A restarted validator is bound by its processors.** At 2 blocks a second it gains one a second, so 10 s after 15 s of absence are out of reach with five on four cores.
+- A member or holder that sends false bytes is not identified. Its site then fetches from single sources for 30 s, at the sources' rate.
+- Backfill is not shared, so each wiped validator takes the whole history.
+- A path whose jitter far exceeds 25 ms looks like a queue, and gets the floor. That was not measured.
+- Holders on 0.5.0 neither pace their uplinks nor serve shared blocks.
+- A shared snapshot stays in memory until it is installed, beside the state that is built from it.
