@@ -20,6 +20,8 @@ A batch's firm is a claim until its signature is verified, and excess must be re
 
 ## The size
 
+The rules of this section were [replaced](credit-and-pacing.md#the-window).
+
 Blocks show every firm's rate and entry nodes, so a node needs no messages to share the capacity. Its window is the **busiest** firm's work in
 a height, plus a headroom. A window from each firm's own rate would keep whatever unfairness it started with, and throttle a quiet firm when
 heights are slow for everyone. The headroom starts at what 100,000 rows a second need.

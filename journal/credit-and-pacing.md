@@ -68,6 +68,11 @@ A root already enforces a bound: it relays three block budgets of uncommitted wo
 | A root supplies named bundles from its inbox; a prototype, which verified them first | 12,560; 13,180 |
 | And an entry node keeps 0.4 s of deliveries at the roots instead of 1 s | 13,947; 15,787 |
 | Instead, the budget's floor is the best throughput and not twice that | 8,433; 8,900 |
+| All of this entry, with the supply that needs no verification; seeds 1 to 3 | 19,087; 17,353; 20,033 |
+| And a root relays only three heights of the best throughput while a height is overdue | 12,493; 18,033; 19,700 |
+| And also while the links are slow | 13,240; 18,220; 16,327 |
+
+The third row from the end equals the 18,000 of honest entry nodes, so the stricter bounds at the roots are not in the product. With half of the nodes ungated and failovers too, the three have 12,866, 11,929 and 12,062 as means.
 
 ## The first block of an overload
 

@@ -102,6 +102,8 @@ the repair budget is the suspect.
 
 ## What remains
 
+[A later entry](credit-and-pacing.md) replaces the credit of this one, and continues items 3, 4 and 7.
+
 1. **Nothing was run on the reference cluster,** nor the scenarios with 200 validators, nor `benchmarks/overload.sh`. docs/performance.md has the figures of 0.5.0.
 2. **Catch-up, state sync and backfill are outside the repair budget.** They follow the spare processor time, with floors of 8 and 16 MiB/s, above a slow uplink. With a quarter of the real validators wiped, the goodput
    held, but bundles waited up to 6 s, and sync still sent 8 MB a second 40 s later. Priorities apply within a link, not between the links of one uplink.

@@ -76,7 +76,7 @@ of that uplink. The simulator has one short buffer for each machine.
 
 A small limit for every socket was rejected without a run. Between continents it would show each slow start as a queue, and false claims of a slow uplink have cost 0.2 s there before.
 
-**This is not solved.** Runs still fall into a state with a block every 5 s and a tenth of the goodput, and one stayed there for two minutes. Such runs lose rounds, and send 2 to 26 MB a validator on the reference channel,
+**This was not solved** here; [the entry nodes did not pace](credit-and-pacing.md#the-entry-nodes-uplink). Runs still fall into a state with a block every 5 s and a tenth of the goodput, and one stayed there for two minutes. Such runs lose rounds, and send 2 to 26 MB a validator on the reference channel,
 against 0.3 MB at most in the best ones. So the client has moved batches to foreign nodes, whose lookups wait in the lowest queue. Dropping those requests gained nothing, so they may be an effect and not the cause.
 
 **A wrong emulation.** Without the delay, every peer was within 100 µs and so counted as on the same machine, where bandwidth is free. 3,000 rows a second then had a p99 of 20 s. Machines that near behind slow links would do the same.

@@ -66,6 +66,8 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags.Float64Var(&uplinkMegabits, "uplink-megabits", 0, "uplink of a machine in Mbit/s, which buffers 50 ms; with 0, that of --network")
 	flags.IntVar(&load.QuietTransfersPerSecond, "quiet-rate", 0, "transfers a second of the smallest firm, which then takes no part in --rate")
 	flags.BoolVar(&options.SkipsAdmission, "skip-admission", false, "let the entry nodes ignore their windows")
+	flags.BoolVar(&load.KeepsBacklog, "keep-backlog", false, "let the clients send a refused batch again after each commit")
+	flags.DurationVar(&load.FailoverTimeout, "failover-timeout", 0, "time without a commit after which the clients send a batch to a further node; with 0, never")
 	flags.BoolVar(&options.SpreadsFirms, "spread-firms", false, "spread each firm's validators over the sites")
 	flags.DurationVar(&options.BlockInterval, "block-interval", time.Second, "block interval")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the powers, the load and the network")

@@ -16,7 +16,7 @@ type metrics struct {
 // newMetrics registers the metrics unless registerer is nil.
 func newMetrics(registerer prometheus.Registerer, batchBundler *bundler.Bundler) *metrics {
 	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_api_window_work", Help: "Work that one firm may have in the network."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_api_window_work", Help: "Work that the busiest firm may have in the network."},
 		func() float64 { return float64(batchBundler.GetTotalUsage().LimitWork) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_api_admitted_work", Help: "Work that this node has admitted and that has not committed."},
 		func() float64 { return float64(batchBundler.GetTotalUsage().AdmittedWork) })
