@@ -159,7 +159,7 @@ func (c *closingStep) releaseInstructions() {
 		}
 	}
 	for _, instruction := range r.deferred {
-		set.updateQueueEntry(instruction, 1)
+		set.updateQueueEntry(instruction, 1, false)
 		set.uncheckedAccounts = append(set.uncheckedAccounts, instruction.Legs[instruction.queue.leg].Debit)
 	}
 }
@@ -233,7 +233,7 @@ func (r *release) tryHead(head queueHead) {
 		if r.budget.canStart(chargedFirm) { // Otherwise updateHead skips all cycles of that house.
 			r.budget.chargeLegs(chargedFirm, 1)
 			r.deferred = append(r.deferred, instruction)
-			set.updateQueueEntry(instruction, -1)
+			set.updateQueueEntry(instruction, -1, false)
 		}
 		r.updateHead(head.account)
 		return

@@ -144,7 +144,7 @@ func (e *Execution) overtakesFundedInstruction() bool {
 			return false
 		}
 		available := uint64(e.getAvailable(account))
-		return e.instructions.needs.sumNeeds(account.id, available).add(debit.need).clamp() > available
+		return e.instructions.sumNeeds(account, available).add(debit.need).clamp() > available
 	})
 }
 

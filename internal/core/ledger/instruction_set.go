@@ -39,15 +39,17 @@ type InstructionSet struct {
 	// of the account's owner, so that the closing step never visits a cycle at the cost of a member.
 	cycleQueues    orderedIndex
 	hasCycleQueues bool
-	// needs has the instructions of queues and cycleQueues. It is exact only without endedRows.
-	needs queuedNeeds
+	// needs has all or none of an account's instructions in queues and cycleQueues, and all if they exceed maxScannedNeeds. It also
+	// has endedNeeds, those of endedRows, until the next edit.
+	needs      queuedNeeds
+	endedNeeds []indexKey
 	// unapproved has each instruction that isReviewable, under each firm that has approved it.
 	unapproved orderedIndex
 	// lookups has a hash for each reference, for the id, and for what another post is compared with.
 	lookups orderedIndex
 	// reservations has the reserved amount of each account that has one.
 	reservations orderedIndex
-	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups, parties and needs remain. The next edit
+	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups and parties remain. The next edit
 	// removes those, usually while its block is still being streamed.
 	endedRows []*Instruction
 	// uncheckedAccounts includes every account at which a queued instruction has its need. It is never modified in place.
@@ -157,7 +159,10 @@ func (s *InstructionSet) beginEdit() *InstructionSet {
 	for _, instruction := range s.endedRows {
 		edited.updateSearchIndexes(instruction, -1)
 	}
-	edited.endedRows = nil
+	for _, ended := range s.endedNeeds {
+		edited.needs.updateCount(edited.editor, types.AccountID(ended.high), ended.low, -1)
+	}
+	edited.endedRows, edited.endedNeeds = nil, nil
 	return &edited
 }
 
@@ -199,14 +204,14 @@ func (s *InstructionSet) addInstruction(instruction *Instruction) {
 		instruction.id = instruction.GetID()
 	}
 	s.table.setInstruction(s.editor, instruction.sequence, instruction)
-	s.updateIndexes(instruction, 1)
+	s.updateIndexes(instruction, 1, false)
 	s.updateSearchIndexes(instruction, 1)
 }
 
 // removeInstruction leaves the search indexes to the next edit if isLazy. Then its sequence number must not be added again.
 func (s *InstructionSet) removeInstruction(instruction *Instruction, isLazy bool) {
 	s.table.setInstruction(s.editor, instruction.sequence, nil)
-	if s.updateIndexes(instruction, -1); isLazy {
+	if s.updateIndexes(instruction, -1, isLazy); isLazy {
 		s.endedRows = append(s.endedRows, instruction)
 	} else {
 		s.updateSearchIndexes(instruction, -1)
@@ -222,11 +227,8 @@ func (s *InstructionSet) updateEntry(index *orderedIndex, key indexKey, value ui
 	}
 }
 
-// updateSearchIndexes is updateIndexes for lookups, parties and needs.
+// updateSearchIndexes is updateIndexes for lookups and parties.
 func (s *InstructionSet) updateSearchIndexes(instruction *Instruction, sign int) {
-	if instruction.queue.isQueued {
-		s.updateNeedCount(instruction, sign)
-	}
 	for _, hash := range instruction.appendLookupHashes(make([]uint64, 0, 8)) {
 		s.updateEntry(&s.lookups, indexKey{hash, instruction.sequence}, 0, sign)
 	}
@@ -235,8 +237,8 @@ func (s *InstructionSet) updateSearchIndexes(instruction *Instruction, sign int)
 	}
 }
 
-// updateIndexes adds what the rules derive from instruction if sign is 1, and removes it if sign is -1.
-func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
+// updateIndexes adds what the rules derive from instruction if sign is 1, and removes it if sign is -1. isLazy is as for updateQueueEntry.
+func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int, isLazy bool) {
 	sequence, firm := instruction.sequence, s.editFirm(instruction.Firm)
 	if !instruction.IsOpen() {
 		s.updateEntry(&s.endedPosts, getFirmKey(instruction.Firm, uint64(instruction.End.Height), sequence), 0, sign)
@@ -247,7 +249,7 @@ func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int) {
 		s.updateEntry(&s.deadlines, getFirmKey(expiryFirm, uint64(instruction.GetEffectiveDeadline()), sequence), uint64(toInteger(!instruction.queue.isQueued)), sign)
 	}
 	if firm.openLegCount += sign * len(instruction.Legs); instruction.queue.isQueued {
-		s.updateQueueEntry(instruction, sign)
+		s.updateQueueEntry(instruction, sign, isLazy)
 	}
 	if instruction.isReviewable() {
 		for index, signer := range instruction.Approvals {

@@ -1,13 +1,22 @@
 package ledger
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// maxScannedNeeds is the longest queue that queuedNeeds may lack. Nearly all are shorter, and a scan costs less than counting them.
+const maxScannedNeeds = 16
+
 // queuedNeeds counts the queued instructions by account, which is the high half of a key, and by need, which is the low half.
 type queuedNeeds struct{ counts orderedIndex }
+
+func (q *queuedNeeds) hasAccount(account types.AccountID) bool {
+	entry, isFound := q.counts.findEntry(indexKey{high: uint64(account)}, math.MaxUint64)
+	return isFound && entry.key.high == uint64(account)
+}
 
 // updateCount counts an instruction that needs need at account if sign is 1, and removes it if sign is -1.
 func (q *queuedNeeds) updateCount(owner *editor, account types.AccountID, need uint64, sign int) {

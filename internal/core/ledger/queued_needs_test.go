@@ -42,3 +42,40 @@ func TestQueuedNeedsAgreeWithAListAfterEditsOfCopies(t *testing.T) {
 		checkSum(sealed, sealedKeys)
 	}
 }
+
+func TestNeedsAreSummedWhileQueuesGrowAndShrink(t *testing.T) {
+	random, set, indexedCount := rand.New(rand.NewPCG(3, 4)), &InstructionSet{hasCycleQueues: true}, 0
+	var queued []*Instruction
+	for block := range 400 {
+		set = set.beginEdit()
+		for id := range types.AccountID(3) {
+			account, maxNeed, expected := &accountRecord{id: id + 1, firm: types.FirmID(id)}, random.Uint64N(12), uint64(0)
+			for _, instruction := range queued {
+				if instruction.Legs[0].Debit == account.id && instruction.queue.need <= maxNeed {
+					expected += instruction.queue.need
+				}
+			}
+			if sum := set.sumNeeds(account, maxNeed); sum != (wideAmount{0, expected}) {
+				t.Fatalf("block %d: the needs of account %d sum to %v, expected %d", block, account.id, sum, expected)
+			}
+			indexedCount += toInteger(set.needs.hasAccount(account.id))
+		}
+		for range 20 {
+			if isGrowing := block%40 < 12; len(queued) > 0 && (random.IntN(4) == 0) == isGrowing {
+				index := random.IntN(len(queued))
+				set.updateQueueEntry(queued[index], -1, random.IntN(2) == 0)
+				queued = slices.Delete(queued, index, index+1)
+				continue
+			}
+			added, id := &Instruction{sequence: set.takeSequence(), queue: queuePosition{isQueued: true, need: random.Uint64N(10)}}, random.IntN(3)
+			added.Kind, added.Firm = []InstructionKind{RowInstruction, CycleInstruction}[random.IntN(2)], types.FirmID(random.IntN(2))
+			added.Legs = []Leg{{Transfer: types.Transfer{Debit: types.AccountID(id + 1)}, DebitFirm: types.FirmID(id)}}
+			set.updateQueueEntry(added, 1, false)
+			queued = append(queued, added)
+		}
+		set.seal()
+	}
+	if indexedCount < 100 || indexedCount > 1100 {
+		t.Errorf("%d of 1200 sums came from needs, expected both kinds", indexedCount)
+	}
+}

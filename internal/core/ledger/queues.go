@@ -15,15 +15,60 @@ func (s *InstructionSet) getQueueEntry(instruction *Instruction) (*orderedIndex,
 	return &s.queues, getFirmKey(leg.DebitFirm, uint64(leg.Debit), instruction.sequence)
 }
 
-// updateQueueEntry adds the queued instruction to its queue if sign is 1, and removes it if sign is -1.
-func (s *InstructionSet) updateQueueEntry(instruction *Instruction, sign int) {
+// updateQueueEntry adds the queued instruction to its queue if sign is 1, and removes it if sign is -1. isLazy leaves
+// the removal from needs to the next edit.
+func (s *InstructionSet) updateQueueEntry(instruction *Instruction, sign int, isLazy bool) {
 	index, key := s.getQueueEntry(instruction)
 	s.updateEntry(index, key, instruction.queue.need, sign)
+	switch leg, need := &instruction.Legs[instruction.queue.leg], instruction.queue.need; {
+	case !s.needs.hasAccount(leg.Debit):
+		if sign > 0 {
+			s.indexLongQueue(leg.DebitFirm, leg.Debit)
+		}
+	case isLazy:
+		s.endedNeeds = append(s.endedNeeds, indexKey{uint64(leg.Debit), need})
+	default:
+		s.needs.updateCount(s.editor, leg.Debit, need, sign)
+	}
 }
 
-// updateNeedCount is updateQueueEntry for needs.
-func (s *InstructionSet) updateNeedCount(instruction *Instruction, sign int) {
-	s.needs.updateCount(s.editor, instruction.Legs[instruction.queue.leg].Debit, instruction.queue.need, sign)
+// indexLongQueue adds the account of owner to needs, which lacks it, if it has more than maxScannedNeeds.
+func (s *InstructionSet) indexLongQueue(owner types.FirmID, account types.AccountID) {
+	if needs := s.appendNeeds(make([]uint64, 0, maxScannedNeeds+1), owner, account); len(needs) > maxScannedNeeds {
+		for _, need := range needs {
+			s.needs.updateCount(s.editor, account, need, 1)
+		}
+	}
+}
+
+// appendNeeds appends the need of each instruction in the queues of the account of owner.
+func (s *InstructionSet) appendNeeds(needs []uint64, owner types.FirmID, account types.AccountID) []uint64 {
+	appendQueue := func(index orderedIndex, firm types.FirmID) {
+		for entry := range index.getEntriesFrom(getFirmKey(firm, uint64(account), 0)) {
+			if entry.key.getFirm() != firm || entry.key.getValue() != uint64(account) {
+				return
+			}
+			needs = append(needs, entry.value)
+		}
+	}
+	appendQueue(s.queues, owner)
+	for house := range getIndexedFirms(&s.cycleQueues) {
+		appendQueue(s.cycleQueues, house)
+	}
+	return needs
+}
+
+// sumNeeds returns the sum of the queued needs at account that are each at most maxNeed. The set must have no endedNeeds.
+func (s *InstructionSet) sumNeeds(account *accountRecord, maxNeed uint64) (sum wideAmount) {
+	if s.needs.hasAccount(account.id) {
+		return s.needs.sumNeeds(account.id, maxNeed)
+	}
+	for _, need := range s.appendNeeds(make([]uint64, 0, maxScannedNeeds), account.firm, account.id) {
+		if need <= maxNeed {
+			sum = sum.add(wideAmount{0, need})
+		}
+	}
+	return sum
 }
 
 // separateCycleQueues moves the queued cycles to cycleQueues, before the first block of types.Protocol5.
@@ -31,13 +76,13 @@ func (s *InstructionSet) separateCycleQueues() {
 	var cycles []*Instruction
 	for instruction := range s.GetOpenInstructions() {
 		if instruction.Kind == CycleInstruction && instruction.queue.isQueued {
-			s.updateQueueEntry(instruction, -1)
+			s.updateQueueEntry(instruction, -1, false)
 			cycles = append(cycles, instruction)
 		}
 	}
 	s.hasCycleQueues = true
 	for _, cycle := range cycles {
-		s.updateQueueEntry(cycle, 1)
+		s.updateQueueEntry(cycle, 1, false)
 	}
 }
 
@@ -45,10 +90,8 @@ func (s *InstructionSet) separateCycleQueues() {
 func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePosition) {
 	moved := instruction.clone()
 	moved.queue = position
-	s.updateQueueEntry(instruction, -1)
-	s.updateQueueEntry(moved, 1)
-	s.updateNeedCount(instruction, -1)
-	s.updateNeedCount(moved, 1)
+	s.updateQueueEntry(instruction, -1, false)
+	s.updateQueueEntry(moved, 1, false)
 	s.table.setInstruction(s.editor, moved.sequence, moved)
 }
 
