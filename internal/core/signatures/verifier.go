@@ -10,14 +10,15 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A table grows with use to maxSlotCount slots, which take 8 MB.
-const minSlotCount, maxSlotCount = 1 << 10, 1 << 18
+// The tables grow with use to maxSlotCount slots, which take 8 MB, and to maxBundleSlotCount.
+const minSlotCount, maxSlotCount, maxBundleSlotCount = 1 << 10, 1 << 18, 1 << 16
 
 // digestTable is a direct-mapped set of recent digests. Unlike a map's, its cache misses overlap. It is thread-safe.
 type digestTable struct {
 	mutex sync.Mutex
 	// The length of slots is a power of two.
 	slots        []types.Hash
+	maxLength    int
 	checkedCount uint64
 }
 
@@ -32,9 +33,11 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier for the chain with chainID.
 func NewVerifier(chainID types.Hash) *Verifier {
-	v := &Verifier{chainID: chainID}
-	v.slots, v.wholeBundles.slots = make([]types.Hash, minSlotCount), make([]types.Hash, minSlotCount)
-	return v
+	return &Verifier{
+		chainID:      chainID,
+		digestTable:  digestTable{slots: make([]types.Hash, minSlotCount), maxLength: maxSlotCount},
+		wholeBundles: digestTable{slots: make([]types.Hash, minSlotCount), maxLength: maxBundleSlotCount},
+	}
 }
 
 func (t *digestTable) getSlot(digest *types.Hash) *types.Hash {
@@ -139,7 +142,7 @@ func (t *digestTable) addValid(digests []types.Hash, checkedIndexes, invalidInde
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.checkedCount += uint64(len(checkedIndexes))
-	for len(t.slots) < maxSlotCount && 8*t.checkedCount > uint64(len(t.slots)) {
+	for len(t.slots) < t.maxLength && 8*t.checkedCount > uint64(len(t.slots)) {
 		t.slots = slices.Concat(t.slots, t.slots) // One of a digest's two copies is in its new slot.
 	}
 	for _, index := range checkedIndexes {
