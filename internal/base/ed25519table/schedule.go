@@ -19,6 +19,8 @@ type step struct {
 type schedule struct {
 	steps         [planeCount*maxStepsPerPlane + prefetchDistance]step
 	stepsPerPlane int
+	// loadedSum keeps the compiler from removing the loads of loadFirstEntries.
+	loadedSum byte
 }
 
 // recodeScalar returns the digits of value, which is below L, or of value + L if it is even. Bit i of word j is
@@ -69,6 +71,18 @@ func (s *schedule) setLanes(tables []*Table, responses, challenges *[laneCount]s
 			}
 		}
 	}
+	s.loadFirstEntries(len(tables))
+}
+
+// loadFirstEntries overlaps the cache misses of the steps that the assembly cannot prefetch.
+func (s *schedule) loadFirstEntries(busyLaneCount int) {
+	var sum byte
+	for index := range prefetchDistance {
+		for _, selected := range s.steps[index].entries[:busyLaneCount] {
+			sum += selected[0][0] + selected[2][31]
+		}
+	}
+	s.loadedSum = sum
 }
 
 // selectEntries sets lane in the steps of each plane from firstOffset, one for each of combs.
