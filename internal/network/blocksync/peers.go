@@ -77,7 +77,9 @@ type peer struct {
 	isOnMachine bool
 	// stallTime is how long shared downloads have stood still for the peer. They do not ask it until exclusionEndTime.
 	stallTime, exclusionEndTime time.Duration
-	exclusionCount              int
+	// arrivalTime is that of its last chunk for them.
+	arrivalTime    time.Duration
+	exclusionCount int
 
 	requestQueue
 	deferredCount               int

@@ -52,6 +52,8 @@ type sharedDownload struct {
 	firstMissingIndex int
 	source            *peer
 	members           []member
+	// holderWaitTime is when isWaitingForHolder last held.
+	holderWaitTime time.Duration
 	// holders have been asked for a chunk, senders have answered with one, and refusers without one.
 	holders, senders, refusers []*peer
 }

@@ -109,11 +109,17 @@ func (s *sharedDownloader) checkStalls() {
 	}
 }
 
+// isWaitingForHolder reports whether a chunk that no member was asked for is on its way.
+func (d *sharedDownload) isWaitingForHolder() bool {
+	return slices.ContainsFunc(d.listPendingChunks(), func(chunk sharedChunk) bool { return len(chunk.requests) > 0 && chunk.requests[0].route == holderRoute })
+}
+
 func chargeStall(object *sharedDownload) {
 	var charged []*peer
+	isWaitingForHolder := object.isWaitingForHolder()
 	for _, chunk := range object.listPendingChunks() {
 		for _, request := range chunk.requests {
-			if !slices.Contains(charged, request.recipient) {
+			if (request.route == holderRoute || !isWaitingForHolder) && !slices.Contains(charged, request.recipient) {
 				request.recipient.stallTime += stallCheckInterval
 				charged = append(charged, request.recipient)
 			}
@@ -121,14 +127,22 @@ func chargeStall(object *sharedDownload) {
 	}
 }
 
-func (s *sharedDownloader) isOverdue(request sharedRequest, now time.Duration) bool {
-	monitor := &s.monitor
+// isOverdue does not count against a member the time in which this node has waited for the holders too, because so has the member.
+func (s *sharedDownloader) isOverdue(object *sharedDownload, request sharedRequest, now time.Duration) bool {
+	monitor, age := &s.monitor, now-request.sendTime
+	if request.route != holderRoute {
+		age = min(age, now-object.holderWaitTime)
+	}
+	// Nothing waits for one chunk of a snapshot, so its peer may work through its queue.
+	if object.key.kind == snapshotObject {
+		age = min(age, now-request.recipient.arrivalTime)
+	}
 	overdueTime := max(hedgeFactor*monitor.medianLatency, minOverdueTime) + minOverdueTime*time.Duration(request.route)
-	if len(monitor.latencies) == 0 {
+	if len(monitor.latencies) == 0 || object.key.kind == snapshotObject {
 		overdueTime += maxStallTime
 	}
-	return now-request.sendTime >= overdueTime<<monitor.hedgeDoublings ||
-		(request.recipient.stallTime >= max(maxStallTime<<monitor.hedgeDoublings, 2*monitor.medianLatency)*time.Duration(1+request.route) && now-request.sendTime >= minOverdueTime)
+	return age >= overdueTime<<monitor.hedgeDoublings ||
+		(request.recipient.stallTime >= max(maxStallTime<<monitor.hedgeDoublings, 2*monitor.medianLatency)*time.Duration(1+request.route) && age >= minOverdueTime)
 }
 
 func (s *sharedDownloader) hedgeOverdueChunks() {
@@ -137,8 +151,11 @@ func (s *sharedDownloader) hedgeOverdueChunks() {
 		if object.key.kind == sharedBlockObject && types.Height(object.key.index) > s.local.getTip()+hedgedHeightCount {
 			return
 		}
+		if object.isWaitingForHolder() {
+			object.holderWaitTime = now
+		}
 		for offset, chunk := range object.listPendingChunks() {
-			isOverdue := len(chunk.requests) > 0 && !slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool { return !s.isOverdue(request, now) })
+			isOverdue := len(chunk.requests) > 0 && !slices.ContainsFunc(chunk.requests, func(request sharedRequest) bool { return !s.isOverdue(object, request, now) })
 			if isOverdue {
 				s.hedgeChunk(object, object.firstMissingIndex+offset)
 			}
@@ -179,6 +196,7 @@ func (s *sharedDownloader) recordArrival(object *sharedDownload, response *chunk
 	if monitor.arrivalCount++; object.key.kind == sharedBlockObject {
 		monitor.delay = 0
 	}
+	sender.arrivalTime = s.config.Loop.GetMonotonicTime()
 	index := int(response.chunkIndex)
 	requests := object.chunks[index].requests
 	senderIndex := slices.IndexFunc(requests, func(request sharedRequest) bool { return request.recipient == sender })

@@ -248,3 +248,15 @@ func TestSlowMachineDoesNotHoldUpItsSite(t *testing.T) {
 		t.Errorf("expected at most 1.5 times the execution, and 2 copies of the blocks")
 	}
 }
+
+func TestMembersThatWaitForASlowHolderDoNotBypassEachOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 300_000, 4e6/8)
+	cluster.rowCount = 0
+	cluster.extendChain(DefaultStateSyncLag, cluster.healthy...)
+	cluster.healthy[0].saveSnapshot()
+	cluster.extendChain(1, cluster.healthy...)
+	cluster.startReturningNodes()
+	cluster.waitForTip(time.Minute, cluster.returning)
+	cluster.requireOneCopy(int(cluster.healthy[0].server.getStatus().snapshotBytes))
+}
