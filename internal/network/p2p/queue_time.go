@@ -27,7 +27,7 @@ func (n *Network) GetQueueTime(peer transport.PeerID, channel transport.Channel)
 	if now := time.Since(processStartTime); now >= kernel.readTime+kernelReadInterval || len(queue.messages) > 0 {
 		link.readKernelQueue(now)
 	}
-	if canReadUnsentBytes && kernel.sentBytes >= kernel.markedBytes {
+	if canReadUnsentBytes && !kernel.hasUnsentBytes() {
 		return 0
 	}
 	var queueTime time.Duration
@@ -42,6 +42,8 @@ type kernelQueue struct {
 	// The first markedBytes had been written by markTime, and sentBytes had left at readTime. The mark moves once it has left.
 	markedBytes, sentBytes int64
 	markTime, readTime     time.Duration
+	// lastWaitTime is what the previous mark was seen to wait. A new mark is young, but the bytes before it wait as long.
+	lastWaitTime time.Duration
 }
 
 // readKernelQueue requires l.mutex. It makes no system call for an idle link.
@@ -52,18 +54,35 @@ func (l *link) readKernelQueue(now time.Duration) {
 	}
 	unsentBytes := l.socket.readUnsentBytes()
 	writtenBytes := l.socket.unsent.writtenBytes.Load()
-	if kernel.sentBytes, kernel.readTime = writtenBytes-int64(unsentBytes), now; kernel.sentBytes >= kernel.markedBytes {
-		kernel.markedBytes, kernel.markTime = writtenBytes, time.Duration(l.sendTime.Load())
-	}
+	kernel.addSample(now, writtenBytes, unsentBytes, time.Duration(l.sendTime.Load()))
 }
 
-// getKernelQueueTime returns how long the marked bytes have waited, less a slow start unless the socket is slow. It requires l.mutex.
-func (l *link) getKernelQueueTime() time.Duration {
-	if l.kernelQueue.sentBytes >= l.kernelQueue.markedBytes {
+// addSample takes the state of the socket at now, whose latest message was queued at sendTime.
+func (k *kernelQueue) addSample(now time.Duration, writtenBytes int64, unsentBytes int, sendTime time.Duration) {
+	sentBytes := writtenBytes - int64(unsentBytes)
+	if sentBytes >= k.markedBytes {
+		if k.lastWaitTime = 0; k.hasUnsentBytes() && now < k.readTime+minSlowStartTime {
+			k.lastWaitTime = k.readTime - k.markTime
+		}
+		k.markedBytes, k.markTime = writtenBytes, sendTime
+	}
+	k.sentBytes, k.readTime = sentBytes, now
+}
+
+func (k *kernelQueue) hasUnsentBytes() bool { return k.sentBytes < k.markedBytes }
+
+// getWaitTime returns how long the unsent bytes wait.
+func (k *kernelQueue) getWaitTime(now time.Duration) time.Duration {
+	if !k.hasUnsentBytes() {
 		return 0
 	}
-	waitTime := time.Since(processStartTime) - l.kernelQueue.markTime
-	if l.socket.unsent.isSlow.Load() {
+	return max(now-k.markTime, k.lastWaitTime)
+}
+
+// getKernelQueueTime returns the wait in the kernel, less a slow start unless the socket is slow. It requires l.mutex.
+func (l *link) getKernelQueueTime() time.Duration {
+	waitTime := l.kernelQueue.getWaitTime(time.Since(processStartTime))
+	if waitTime == 0 || l.socket.unsent.isSlow.Load() {
 		return waitTime
 	}
 	return max(waitTime-max(slowStartRoundTrips*l.roundTrip.getLowest(), minSlowStartTime), 0)
