@@ -202,4 +202,7 @@ height=$(get_height v000)
 for name in v000 v004; do
   wait_for_output "^valid: heights 1 to" "$new" archive verify --genesis "$genesis" "$devnet/nodes/$name/archive" --to-height "$height"
 done
+expect_output "format version is 2" "$old" archive verify --genesis "$genesis" "$devnet/nodes/v000/archive"
+"$new" archive repair --genesis "$genesis" --from "$devnet/nodes/v004/archive" copied-archive >/dev/null 2>&1
+expect_output "format version is 2" "$old" archive repair --genesis "$genesis" --from "$devnet/nodes/v000/archive" copied-archive
 ! grep -E 'consensus alarm|FORK ALARM|panic' "$devnet"/nodes/*/node.log || fail_check "a node logged an alarm"

@@ -363,6 +363,9 @@ func (a *Archiver) writeManifest(ctx context.Context, mode WriteMode, manifest M
 	if err := a.checkManifestUnchanged(ctx); err != nil {
 		return err
 	}
+	if a.Genesis.Version < uint8(types.Protocol5) && a.State.GetView().Protocol >= types.Protocol5 {
+		manifest.Version = upgradedManifestVersion
+	}
 	err := writeManifest(ctx, a.Bucket, mode, manifest)
 	// A write that reports an error may have taken effect.
 	if a.isManifestStale = err != nil; err == nil {

@@ -15,6 +15,10 @@ import (
 // formatVersion is the version of the manifest and of every object but the segments.
 const formatVersion = 1
 
+// upgradedManifestVersion has the same members, and marks the archive of a chain that has moved to types.Protocol5. Release 0.5.0
+// refuses it. It would otherwise call the later blocks invalid, and its repair would unlist their snapshots.
+const upgradedManifestVersion = 2
+
 const (
 	manifestName = "archive.json"
 	genesisName  = "genesis.json"
@@ -81,14 +85,17 @@ func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
 		err = checkMemberNames(data)
 	}
 	// The checksum covers the version, so it tells a damaged version number from a later format.
-	current := *manifest
-	current.Version = formatVersion
+	hasChecksumOf := func(version uint8) bool {
+		known := *manifest
+		known.Version = version
+		return manifest.Checksum == known.computeChecksum()
+	}
 	switch { // After an unknown member of a later version, the other members are still decoded.
-	case manifest.Version > formatVersion && manifest.Checksum != current.computeChecksum():
-		return nil, fmt.Errorf("format version is %d, expected %d", manifest.Version, formatVersion)
+	case manifest.Version > upgradedManifestVersion && !hasChecksumOf(formatVersion) && !hasChecksumOf(upgradedManifestVersion):
+		return nil, fmt.Errorf("format version is %d, expected at most %d", manifest.Version, upgradedManifestVersion)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", errDamagedManifest, err)
-	case manifest.Version != formatVersion || manifest.Checksum != manifest.computeChecksum():
+	case manifest.Version < formatVersion || manifest.Version > upgradedManifestVersion || manifest.Checksum != manifest.computeChecksum():
 		return nil, fmt.Errorf("%w: %w", errDamagedManifest, errChecksum)
 	case manifest.ChainID != chainID:
 		return nil, fmt.Errorf("it belongs to chain %s, expected %s", manifest.ChainID, chainID)

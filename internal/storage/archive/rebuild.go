@@ -115,6 +115,7 @@ func (r *rebuilder) openArchives(ctx context.Context, target Source, sources []S
 		if manifest.SegmentHeights == 0 {
 			manifest.SegmentHeights = opened.manifest.SegmentHeights
 		}
+		manifest.Version = max(manifest.Version, opened.manifest.Version)
 		opened.lightClient, r.sources = r.target.lightClient, append(r.sources, opened)
 		manifest.LastHeight = max(manifest.LastHeight, manifest.getSegmentRange(opened.manifest.LastHeight+1).First-1)
 	}
@@ -345,6 +346,7 @@ func (r *rebuilder) rebuildRoot(ctx context.Context) error {
 	if err == nil && current.LastHeight >= manifest.LastHeight && current.SegmentHeights == manifest.SegmentHeights { // The writer has gone on.
 		later := slices.DeleteFunc(current.Snapshots, func(info SnapshotInfo) bool { return info.Height <= manifest.LastHeight })
 		manifest.Snapshots, manifest.LastHeight = append(manifest.Snapshots[:r.report.SnapshotCount], later...), current.LastHeight
+		manifest.Version = max(manifest.Version, current.Version)
 	} else if err == nil && !manifest.extends(current) {
 		return fmt.Errorf("a node has started another archive there, with segment_heights %d; run this again", current.SegmentHeights)
 	} else if err != nil && !isManifestLost(err) {

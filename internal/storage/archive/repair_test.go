@@ -167,7 +167,7 @@ func TestLostManifestIsRebuiltFromTheNamesOfTheObjects(t *testing.T) {
 
 func TestManifestOfALaterVersionIsNotReplaced(t *testing.T) {
 	n := createArchivedNode(t, nil).cloneNode()
-	content := fmt.Sprintf(`{"new_member": 1, "version": %d}`, formatVersion+1)
+	content := fmt.Sprintf(`{"new_member": 1, "version": %d}`, upgradedManifestVersion+1)
 	requireNoError(t, writeSmallObject(t.Context(), n.bucket, manifestName, ReplaceObject, []byte(content)))
 	if err := n.archiver.ArchiveAndPrune(t.Context()); err == nil || string(chaintest.Must(readSmallObject(t.Context(), n.bucket, manifestName))) != content {
 		t.Fatalf("the error is %v, or the manifest was replaced", err)
