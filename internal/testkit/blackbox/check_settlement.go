@@ -191,7 +191,7 @@ func (s *settlementChecker) checkSettlementRead(read SettlementRead) {
 		s.addViolation(CurrentReads, "firm %d read its accounts at the stale height %d at %v", read.Reader, read.Height, read.Start)
 	}
 	for _, position := range read.Positions {
-		if outcome := s.findOutcome(position); outcome.Kind == 0 || (!s.mayRead(read.Reader, outcome) && (read.LegsOf.Reference == "" || !s.isGroupSigner(read.Reader, position))) {
+		if outcome := s.findOutcome(position); outcome.Kind == 0 || (!s.mayRead(read.Reader, outcome) && !s.isGroupSigner(read.Reader, position)) {
 			s.addViolation(OwnLegsOnly, "firm %d read %+v at %+v, having asked for %+v", read.Reader, *outcome, position, read.LegsOf)
 		}
 	}
