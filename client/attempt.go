@@ -53,6 +53,10 @@ func (a *attempt) recordWindows(windows []*zuvarov1.FirmWindow) {
 	for _, window := range windows {
 		if first := a.batches[0]; uint32(first.firmID) == window.GetFirmId() && !first.isAdminAction() && a.watched == nil {
 			first.getQueue().commits.recordClaim(a.node, types.Work(window.GetLimitWork()))
+			// Only the work beyond the window waits in the node's queue.
+			if window.GetQueuedWork() > 0 && first.getQueue().commits.isFarBelowOtherClaims(types.Work(window.GetLimitWork())) {
+				a.node.queueDelay.recordDelay(2 * maxEntryLag)
+			}
 		}
 	}
 }

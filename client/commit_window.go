@@ -65,6 +65,20 @@ func (w *commitWindow) recordClaim(n *node, work types.Work) {
 	}
 }
 
+// isFarBelowOtherClaims reports whether work is under half of what most of at least three nodes have lately claimed.
+// A node shrinks its window when its own commits or batches are late, and one false claim cannot move that majority.
+func (w *commitWindow) isFarBelowOtherClaims(work types.Work) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	higherCount := 0
+	for _, claim := range w.claims {
+		if claim.work/2 > work {
+			higherCount++
+		}
+	}
+	return higherCount >= 2 && 2*higherCount > len(w.claims)
+}
+
 func (w *commitWindow) getLimit() int64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -31,5 +31,9 @@
 //
 // Batches go to a near own node, because any other would have to ask one for an attestation. Resending is always safe, so a
 // node that fails, stays silent or withholds a batch is replaced by the next. Probes and verified receipts tell such a node
-// from a busy chain, where a resend would only add load. A slow transfer that still advances is no silence.
+// from a busy chain, where a resend would only add load. A slow transfer that still advances is no silence, and a stall of the
+// whole chain is no fault of a node.
+//
+// An own node that is short of CPU commits late, or queues its requests. The firm then pays through a few nodes of other
+// firms, and returns when those delays have ended.
 package client

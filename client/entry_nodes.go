@@ -21,17 +21,27 @@ const (
 // listOwnNodes returns the own nodes of f that should get its batches. With needsIndex, they must be able to check its references.
 func (c *Client) listOwnNodes(f *firm, failedNodes []*node, needsIndex bool) []*node {
 	failoverDelay := c.stalls.getFailoverDelay(&f.queue.commits)
-	nodes := preferPromptNodes(slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
+	nodes := slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
 		return n.isAvoidedAsEntry() || n.isDownFor(failoverDelay) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes) ||
 			(needsIndex && (!n.mayIndex(f.Firm) || time.Since(n.checkFailureTime.getTime()) < checkFailureMemory))
-	}))
-	isAlternative := func(n *node) bool {
-		return !n.isOwnedBy(f.Firm) && n.isPromptEntry()
+	})
+	neededCount := min(f.countNeededNodes(), len(nodes))
+	if prompt := slices.DeleteFunc(slices.Clone(nodes), (*node).hasEntryDelay); len(prompt) >= neededCount {
+		return prompt
 	}
-	if len(nodes) > 0 && nodes[0].isTooSlowAsEntry() && slices.ContainsFunc(c.pool.nodes, isAlternative) {
+	// A few remaining nodes would get the load under which the others have become slow.
+	if usable := slices.DeleteFunc(slices.Clone(nodes), (*node).isTooSlowAsEntry); 2*len(usable) > neededCount {
+		return usable
+	}
+	if slices.ContainsFunc(c.pool.nodes, func(n *node) bool { return !n.isOwnedBy(f.Firm) && n.isPromptEntry() }) {
 		return nil
 	}
 	return nodes
+}
+
+// countNeededNodes returns over how many own nodes f should spread its batches.
+func (f *firm) countNeededNodes() int {
+	return 1 + int(f.queue.commits.activeWork.Load()/workPerOwnNode)
 }
 
 // selectOwnNode returns a nearest own node of f, which may be nil, that is not among failedNodes. However far it is, it is no slower
@@ -49,7 +59,7 @@ func (c *Client) selectOwnNode(f *firm, failedNodes []*node, needsIndex bool) *n
 	if len(nodes) == 0 {
 		return nil
 	}
-	return nodes[f.selectionCount.Add(1)%uint64(min(int64(nearCount), 1+f.queue.commits.activeWork.Load()/workPerOwnNode))]
+	return nodes[f.selectionCount.Add(1)%uint64(min(nearCount, f.countNeededNodes()))]
 }
 
 // mayHaveFailedWith reports whether one of failedNodes is down and has the operator of n, and so may share its machine.

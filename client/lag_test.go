@@ -46,10 +46,9 @@ func (f *lagFixture) runChain(blockCount int, lags map[*node]time.Duration, onPr
 	}
 }
 
-func TestBatchesOfABusyFirmLeaveLaggingOwnNodesAndReturn(t *testing.T) {
+func TestBatchesLeaveLaggingOwnNodesAndReturn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLagFixture()
-		f.queue.commits.activeWork.Store(1 << 20)
 		expectEntryNode := func(expected *node) {
 			t.Helper()
 			for range 4 {
@@ -63,6 +62,14 @@ func TestBatchesOfABusyFirmLeaveLaggingOwnNodesAndReturn(t *testing.T) {
 			}
 		}
 		f.runChain(2, map[*node]time.Duration{f.own: 250 * time.Millisecond}, nil)
+		expectEntryNode(f.sibling)
+		if f.queue.commits.activeWork.Store(1 << 20); len(f.listOwnNodes(f.firm, nil, true)) != 2 {
+			t.Error("a slight lag sends all of a large load to the other own node")
+		}
+		if f.runChain(1, map[*node]time.Duration{f.own: 900 * time.Millisecond}, nil); f.selectOwnNode(f.firm, nil, false) != nil {
+			t.Error("the last prompt own node gets all of a large load")
+		}
+		f.queue.commits.activeWork.Store(0)
 		expectEntryNode(f.sibling)
 		f.runChain(1, map[*node]time.Duration{f.own: 900 * time.Millisecond, f.sibling: 900 * time.Millisecond}, nil)
 		expectEntryNode(f.other)
@@ -144,6 +151,23 @@ func TestChecksLeaveLaggingOwnNodesOnlyIfThoseAnswerSlowly(t *testing.T) {
 		}
 		if f.firm.ownCheckDelay.recordDelay(time.Second); f.firm.getIndexNodes()[0] != f.other {
 			t.Error("the checks stay at an own node that lags and answers slowly")
+		}
+	})
+}
+
+func TestNodeThatQueuesBehindAFarSmallerWindowThanMostIsTooSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newLagFixture()
+		isTooSlowAfterClaim := func(n *node, limitWork uint64) bool {
+			a := &attempt{node: n, batches: []*outgoingBatch{{entries: []*entry{{queue: f.queue}}}}}
+			a.recordWindows([]*zuvarov1.FirmWindow{{LimitWork: limitWork, QueuedWork: 1}})
+			return n.isTooSlowAsEntry()
+		}
+		if isTooSlowAfterClaim(f.other, 400_000) || isTooSlowAfterClaim(f.own, 50_000) {
+			t.Error("the claim of one other node made a node too slow")
+		}
+		if isTooSlowAfterClaim(f.sibling, 400_000) || !isTooSlowAfterClaim(f.own, 50_000) {
+			t.Error("expected exactly the node with an eighth of the others' window to be too slow")
 		}
 	})
 }

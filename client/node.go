@@ -59,7 +59,7 @@ type node struct {
 	// lag is how long the node has lately been below the verified height, and claimedHeight that of its latest status.
 	lag           peakDelay
 	claimedHeight atomic.Uint64
-	// queueDelay is how much longer than burstProcessingTime its submissions have lately waited in it.
+	// queueDelay is how much longer than burstProcessingTime its submissions have lately waited in it, for CPU or its window.
 	queueDelay peakDelay
 	// convictedFirms is the claim of the node's latest status, or nil.
 	convictedFirms atomic.Pointer[[]string]
