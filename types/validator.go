@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
 	"sync"
 
@@ -87,6 +88,7 @@ type ValidatorSet struct {
 	indexByPublicKey map[crypto.BLSPublicKey]int
 	indexByNodeKey   map[crypto.Ed25519PublicKey]int
 	namesByFirm      map[string][]string
+	powerByFirm      map[string]Power
 	// keyLoaders decompress each public key once. Sets that ApplyChanges derives share them.
 	keyLoaders []func() (crypto.BLSVerificationKey, error)
 	// getKeySum adds all public keys once.
@@ -108,6 +110,7 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 		indexByPublicKey: make(map[crypto.BLSPublicKey]int, len(validators)),
 		indexByNodeKey:   make(map[crypto.Ed25519PublicKey]int, len(validators)),
 		namesByFirm:      map[string][]string{},
+		powerByFirm:      map[string]Power{},
 		keyLoaders:       make([]func() (crypto.BLSVerificationKey, error), len(validators)),
 	}
 	names := make(map[string]bool, len(validators))
@@ -123,6 +126,7 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 		}
 		names[validator.Name] = true
 		set.namesByFirm[validator.Firm] = append(set.namesByFirm[validator.Firm], validator.Name)
+		set.powerByFirm[validator.Firm] += validator.Power
 		set.indexByPublicKey[validator.PublicKey] = index
 		set.indexByNodeKey[validator.NodeKey] = index
 		if min(len(names), len(set.indexByPublicKey), len(set.indexByNodeKey)) <= index {
@@ -177,11 +181,7 @@ func (s *ValidatorSet) SumPower(signers Bitmap) Power {
 
 // SumPowerByFirm returns the power of each firm that has a validator, by name.
 func (s *ValidatorSet) SumPowerByFirm() map[string]Power {
-	powers := map[string]Power{}
-	for index := range s.validators {
-		powers[s.validators[index].Firm] += s.validators[index].Power
-	}
-	return powers
+	return maps.Clone(s.powerByFirm)
 }
 
 // IsQuorum reports whether power is strictly more than two thirds of the total.

@@ -17,7 +17,7 @@ type WitnessRule struct {
 // NewWitnessRule returns the rule under validators, which is the current set. convictedFirms names the firms that
 // have a convicted validator. Their answers do not count, and their power stays in the total.
 func NewWitnessRule(validators *ValidatorSet, convictedFirms []string) *WitnessRule {
-	return &WitnessRule{powerByFirm: validators.SumPowerByFirm(), totalPower: validators.GetTotalPower(), convictedFirms: slices.Clone(convictedFirms)}
+	return &WitnessRule{powerByFirm: validators.powerByFirm, totalPower: validators.GetTotalPower(), convictedFirms: slices.Clone(convictedFirms)}
 }
 
 // GetFirmPower returns the power with which the answer of firm counts.

@@ -6,7 +6,10 @@ func TestWitnessRuleNeedsTwoFirmsWithMoreThanAThird(t *testing.T) {
 	validators := &ValidatorSet{totalPower: 99, validators: []Validator{
 		{Firm: "large", Power: 20}, {Firm: "large", Power: 20}, {Firm: "medium", Power: 32},
 		{Firm: "asking", Power: 25}, {Firm: "small1", Power: 1}, {Firm: "small2", Power: 1},
-	}}
+	}, powerByFirm: map[string]Power{}}
+	for _, validator := range validators.validators {
+		validators.powerByFirm[validator.Firm] += validator.Power
+	}
 	for name, test := range map[string]struct {
 		firms, convictedFirms []string
 		minFirmCount          int

@@ -1,0 +1,4 @@
+# Saturation and recovery on the reference cluster
+
+**Questions.** One machine has neither the 160 cores nor the 40 links of 200 validators. What do they wait for at saturation, where does the kernel's time go, and does the chain recover from the faults F1 to F7 of
+[the time table](time-table.md)? The smallest cluster that answers this is the reference one: 40 machines of 4 cores, and four of 8 for the load.
