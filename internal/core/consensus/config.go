@@ -71,6 +71,8 @@ type Config struct {
 	GetLateBytes func() int
 	// IsOverloaded, if set, reports whether this node would build its block too slowly. It then passes its turn in a filtered round.
 	IsOverloaded func() bool
+	// IsBusy, if set, reports whether this node's own processors explain that it is behind. It then passes its turns in advance.
+	IsBusy func() bool
 	// IsBlockReceived reports whether a block that is still being checked lacks no part.
 	IsBlockReceived func(payloadHash types.Hash) bool
 	Timing          Timing

@@ -41,6 +41,7 @@ type Machine struct {
 	prober       *prober
 	complaints   *complaintCollector
 	timeouts     *timeoutRule
+	passer       *turnPasser
 	proposer     *proposerRole
 	confirms     *confirmCollector
 	fence        *restartFence
@@ -75,9 +76,10 @@ func NewMachine(config Config) *Machine {
 		environment: shared, candidates: m.candidates, guard: m.guard,
 		timer: m.timer, reachability: m.reachability, lag: m.lag, votes: m.votes, prober: m.prober, complaints: m.complaints,
 	}
+	m.passer = &turnPasser{environment: shared, timer: m.timer}
 	m.proposer = &proposerRole{
 		environment: shared, candidates: m.candidates, guard: m.guard,
-		timer: m.timer, lag: m.lag, presence: m.presence, rules: m.rules,
+		timer: m.timer, lag: m.lag, presence: m.presence, rules: m.rules, passer: m.passer,
 	}
 	m.confirms = &confirmCollector{
 		environment: shared, filter: m.filter, tallyFactory: tallies, guard: m.guard, timer: m.timer, lag: m.lag,
@@ -163,6 +165,7 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 	case *VoteMessage:
 		if message.Vote.Type == types.Confirm {
 			m.presence.recordPresence(peer, message.Vote.Height+1)
+			m.passer.passAwaitedTurn(peer, Position{Height: message.Vote.Height + 1}, 2)
 			m.confirms.handleConfirmVote(peer, message)
 		} else {
 			m.proposer.recordVote(message.Vote.Statement)
@@ -186,6 +189,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.prober.handleSilenceReport(peer, message)
 	case *PresenceMessage:
 		m.presence.recordPresence(peer, message.Height)
+		lead := m.presence.getPresenceLead()
+		m.passer.passAwaitedTurn(peer, Position{Height: message.Height + lead}, lead+2)
 	case *ProposalRequest:
 		m.complaints.handleProposalRequest(peer, message)
 	case *PresenceRequest:
@@ -238,7 +243,7 @@ func (m *Machine) HandleTick() {
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lag.lagCheckAt, m.fence.getFenceDeadline(), m.prober.probe.sendAt, m.votes.getVoteRetryDeadline(), m.candidates.getBlockRequestDeadline(),
 		m.proposer.getProposerDeadline(), m.presence.getPresenceDeadline(), m.complaints.getJudgmentDeadline(), m.timer.roundTripCheckAt)
-	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline(), m.prober.silence.reportAt, m.timeouts.getTimeoutDeadline())
+	deadline = min(deadline, m.aggregator.getSumDeadline(), m.confirms.getConfirmDeadline(), m.prober.silence.reportAt, m.timeouts.getTimeoutDeadline(), m.passer.getPassDeadline())
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.timer.pacer.tokenAt)
 	}
@@ -251,6 +256,7 @@ func (m *Machine) applyRules() {
 		m.rules.tryPrevote() || m.rules.tryPrecommit() || m.complaints.tryJudgeProposer() || m.timeouts.tryTimeout() {
 	}
 	m.complaints.forwardProposal()
+	m.passer.passNextTurns()
 }
 
 // replayDeferred dispatches the messages whose position has been reached, and reports whether there were any.

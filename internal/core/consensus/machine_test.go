@@ -39,6 +39,7 @@ type harness struct {
 	clockLag     types.Time
 	roundTrip    time.Duration
 	isOverloaded bool
+	isBusy       bool
 	// isWithheld keeps every block from being checked.
 	isWithheld bool
 	// foregroundCheckCount and backgroundCheckCount count the pairing checks, by isInBackground.
@@ -84,6 +85,7 @@ func newHarnessWithRecord(t testing.TB, options chaintest.Options, record *conse
 		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
 		GetProvenHeight:     func() types.Height { return h.provenHeight },
 		IsOverloaded:        func() bool { return h.isOverloaded },
+		IsBusy:              func() bool { return h.isBusy },
 		RequiresEvidence:    func(*schedule.View) bool { return h.hasOverdueEvidence },
 		GetLatestValidators: func() *types.ValidatorSet { return h.latestValidators },
 	})

@@ -28,6 +28,7 @@ type proposerRole struct {
 	lag        *lagRecovery
 	presence   *presenceTracker
 	rules      *roundRules
+	passer     *turnPasser
 
 	// state is nil unless this node proposes in the round.
 	state *proposerState
@@ -42,7 +43,7 @@ func (r *proposerRole) startProposing() {
 		reportedLocks: types.NewBitmap(r.view.Validators.GetCount(), r.selfIndex),
 		locksDeadline: now + r.timer.getLockWait(), blockDeadline: now + 3*r.timer.getLockWait(), cutAt: r.getCutTime(),
 	}
-	if r.state.hasChosen = r.isPassingTurn(); r.state.hasChosen {
+	if r.state.hasChosen = r.passer.isPassingTurn(); r.state.hasChosen {
 		r.sendToAll(&AbstentionMessage{Position: r.getPosition()})
 		r.round.addAbstainer(r.view.Validators, r.selfIndex)
 	}
@@ -50,10 +51,6 @@ func (r *proposerRole) startProposing() {
 		// A collector may have withheld the certificate from validators that it means to lock late.
 		r.publishMessage(&CertificateMessage{Certificate: *r.round.admission})
 	}
-}
-
-func (r *proposerRole) isPassingTurn() bool {
-	return r.isFilteredRound() && !r.isGrouped() && r.config.IsOverloaded != nil && r.config.IsOverloaded()
 }
 
 func (r *proposerRole) stopProposing() { r.state = nil }
@@ -76,6 +73,7 @@ func (r *proposerRole) handleLock(peer transport.PeerID, message *LockMessage) {
 	}
 	if message.Position.Height > r.view.GetHeight() {
 		r.lag.deferMessage(peer, Position{Height: message.Position.Height}, message)
+		r.passer.passAwaitedTurn(peer, message.Position, 1)
 	}
 	r.guard.abstainIfFenced(peer, message.Position)
 	// The sender waits for a proposal, and would complain if this node has none because it is past that round.

@@ -17,16 +17,20 @@ const (
 type lagDetector struct {
 	// decisionTime is 0 until the height has a commit certificate.
 	decisionTime, commitTime time.Duration
+	// previousCommitTime is that of the height before commitTime.
+	previousCommitTime time.Duration
 	// history has a bit for each height, the latest in bit 0.
 	history uint8
 }
 
 func (d *lagDetector) addCommit(now, busyTime time.Duration) {
-	if d.history <<= 1; d.decisionTime > 0 && now >= d.decisionTime+minLagTime && 3*busyTime >= 2*(now-d.commitTime) {
+	if d.history <<= 1; d.decisionTime > 0 && now >= d.decisionTime+minLagTime && isMostlyBusy(busyTime, now-d.commitTime) {
 		d.history |= 1
 	}
-	d.decisionTime, d.commitTime = 0, now
+	d.decisionTime, d.commitTime, d.previousCommitTime = 0, now, d.commitTime
 }
+
+func isMostlyBusy(busyTime, elapsed time.Duration) bool { return 3*busyTime >= 2*elapsed }
 
 func (d *lagDetector) isLagging() bool {
 	return d.history&1 != 0 && bits.OnesCount8(d.history&lagHistoryMask) >= minLagCount
@@ -46,4 +50,12 @@ func (m *Mempool) IsLagging() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.lag.isLagging()
+}
+
+// IsBusy reports whether this node has spent most of this height and the last one on checks.
+func (m *Mempool) IsBusy() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.meter.addActivity(m.getNow(), 0)
+	return isMostlyBusy(m.meter.lastBusyTime+m.meter.busyTime, m.getNow()-m.lag.previousCommitTime)
 }
