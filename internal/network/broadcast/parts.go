@@ -78,6 +78,7 @@ func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.Peer
 	isOverruled := len(signed.keys) > 0 && part.keys != nil && signed.round < part.position.round
 	if !isOverruled && s.applyBody(part, signed.body, proposer) && part.data == nil {
 		s.startPull(part, []transport.PeerID{proposer}, s.puller.delay)
+		s.scheduleRootPull(part, proposer)
 	}
 }
 

@@ -38,7 +38,8 @@ const (
 var errInvalidData = errors.New("data does not match its hash")
 
 type puller struct {
-	delay time.Duration
+	// rootDelay replaces delay for the trees of which this node is a root.
+	delay, rootDelay time.Duration
 	// meanBundleBytes is the moving average of the new bundles, because a key does not tell a size.
 	meanBundleBytes int
 	missingBundles  map[Key]*missingBundle
@@ -81,11 +82,11 @@ type pull struct {
 }
 
 func newPuller() puller {
-	return puller{delay: minPullDelay, missingBundles: map[Key]*missingBundle{}, requestTimes: map[transport.PeerID]time.Duration{}}
+	return puller{delay: minPullDelay, rootDelay: minPullDelay, missingBundles: map[Key]*missingBundle{}, requestTimes: map[transport.PeerID]time.Duration{}}
 }
 
 func (p *puller) enterHeight(now time.Duration) {
-	p.delay = max(p.delay*7/8, minPullDelay)
+	p.delay, p.rootDelay = max(p.delay*7/8, minPullDelay), max(p.rootDelay*3/4, minPullDelay)
 	maps.DeleteFunc(p.requestTimes, func(_ transport.PeerID, requestTime time.Duration) bool { return now >= requestTime+answerTimeout })
 }
 
@@ -139,6 +140,15 @@ func (s *Service) CancelFetch(height types.Height, hashes map[types.Hash]bool) {
 			}
 			return isCanceled
 		})
+	})
+}
+
+// SupplyBundles takes those of bundles that a part lacks, as if a pull had brought them. They need not be verified.
+func (s *Service) SupplyBundles(bundles []Bundle) {
+	s.config.Loop.Post(func() {
+		if missing := slices.DeleteFunc(bundles, func(bundle Bundle) bool { return s.puller.missingBundles[bundle.Key] == nil }); len(missing) > 0 {
+			s.storeBundles(s.self, noTree, missing, false)
+		}
 	})
 }
 
@@ -220,8 +230,8 @@ func (s *Service) resolveMissingBundle(bundle Bundle, missing *missingBundle, so
 	if source == missing.lastTarget {
 		s.repairs.Refund(missing.paidBytes)
 	}
-	if isFromTree && missing.lastTarget != (transport.PeerID{}) {
-		s.puller.delay = min(max(s.puller.delay, (s.getNow()-missing.notedTime)*5/4), maxPullDelay)
+	if (isFromTree || source == s.self) && missing.lastTarget != (transport.PeerID{}) {
+		s.puller.learnDelay(s.getNow()-missing.notedTime, source == s.self)
 	}
 	for _, waiter := range missing.waiters {
 		if s.chargeAnswer(waiter, len(bundle.Bytes)) {
