@@ -97,6 +97,7 @@ func (m *Mempool) HandleStreamedSlice(height types.Height, round types.Round, ha
 			m.audit.streamedKeys[key] = streamed
 		}
 	}
+	m.supplyStreamedBundles(keys)
 }
 
 // HandleProposal reports that the block with header had been built by the monotonic time announcedAt, so that it owes no later offer.

@@ -58,9 +58,13 @@ type capacityMeter struct {
 	costSum, secondsSum, fixedSecondsSum float64
 	// waitSeconds is the wait for data since commitTime, and waitSecondsSum that of the heights before.
 	waitSeconds, waitSecondsSum float64
-	commitTime                  time.Duration
+	// excessWaitSum is waitSecondsSum of getExcessWait.
+	excessWaitSum float64
+	commitTime    time.Duration
 	// throughputs holds the cost that each of the last heights has committed in a period.
 	throughputs [throughputHeightCount]float64
+	// usualThroughput is their upper quartile.
+	usualThroughput float64
 }
 
 // addActivity records that delta checks have started, or ended if it is negative.
@@ -86,10 +90,17 @@ func (c *capacityMeter) addBlock(now time.Duration, cost types.Work, interval ti
 	fixedSeconds := (targetUtilization*getPeriod(interval) - seconds) * fixedUtilization / (targetUtilization - fixedUtilization)
 	c.fixedSecondsSum = sampleDecay*c.fixedSecondsSum + min(max(fixedSeconds, 0), (1-minTimeWeight)*seconds)
 	c.costSum, c.secondsSum = sampleDecay*c.costSum+float64(cost), sampleDecay*c.secondsSum+seconds
+	c.excessWaitSum = sampleDecay*c.excessWaitSum + c.getExcessWait(interval)
 	c.waitSecondsSum, c.waitSeconds = sampleDecay*c.waitSecondsSum+c.waitSeconds, 0
 	copy(c.throughputs[1:], c.throughputs[:])
 	c.throughputs[0], c.commitTime = float64(cost)/max((now-c.commitTime).Seconds()/getPeriod(interval), 1), now
+	c.usualThroughput = slices.Sorted(slices.Values(c.throughputs[:]))[throughputHeightCount*3/4]
 	c.lastBusyTime, c.busyTime, c.jobTime, c.serialTime = c.busyTime, 0, 0, 0
+}
+
+// getExcessWait returns the wait for data since the last commit that the block's size may explain. Any block can wait for a pull.
+func (c *capacityMeter) getExcessWait(interval time.Duration) float64 {
+	return max(c.waitSeconds-fixedUtilization*getPeriod(interval), 0)
 }
 
 // getPeriod returns the seconds that a height offers for checks.
@@ -103,19 +114,22 @@ func (c *capacityMeter) isSaturated(parameters *types.Parameters) bool {
 // getBudget returns the cost that this node can check in a block interval.
 func (c *capacityMeter) getBudget(parameters *types.Parameters, machine limits.Machine) types.Work {
 	cost := c.costSum + priorWeight*float64(min(uint64(parameters.MaxBlockWork), machine.GetInitialWork()))
+	interval := parameters.GetBlockInterval()
 	getBlockCost := func(seconds float64) float64 {
-		return cost / (seconds/(targetUtilization*getPeriod(parameters.GetBlockInterval())) + priorWeight)
+		return cost / (seconds/(targetUtilization*getPeriod(interval)) + priorWeight)
 	}
 	workSeconds := c.secondsSum - c.fixedSecondsSum
-	budget := min(getBlockCost(workSeconds), max(getBlockCost(workSeconds+c.waitSecondsSum+c.waitSeconds), throughputFactor*slices.Max(c.throughputs[:])))
+	budget := min(getBlockCost(workSeconds), max(getBlockCost(workSeconds+c.excessWaitSum+c.getExcessWait(interval)), throughputFactor*slices.Max(c.throughputs[:])))
+	// The quorum sets the capacity, so a slow proposer still takes what the chain usually carries.
+	budget = max(budget, targetUtilization*c.usualThroughput)
 	return min(max(types.Work(budget), minBudget), parameters.MaxBlockWork)
 }
 
 // getBudget returns the cost of a full block of this round. After the filtered rounds the links may be too slow for the
-// blocks, so it halves with each round until one decides.
+// blocks, so it halves with each round until one decides. Rounds that proposers have passed in time say nothing about the links.
 func (m *Mempool) getBudget() types.Work {
 	budget := m.meter.getBudget(&m.view.Parameters, m.config.Machine)
-	if m.round >= schedule.FirstUnfilteredRound {
+	if m.round >= schedule.FirstUnfilteredRound && m.isRoundOverdue {
 		return max(budget>>m.round, minLateBudget)
 	}
 	return budget

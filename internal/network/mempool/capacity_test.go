@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,5 +27,42 @@ func TestWaitForDataLeavesTwiceTheThroughputAndIsSoonForgotten(t *testing.T) {
 	}
 	if budget := commitBlocks(5, 2*blockCost, 0); budget < 4*blockCost {
 		t.Errorf("the budget is %d five heights later, expected at least %d", budget, 4*blockCost)
+	}
+}
+
+func TestOnePullForALightBlockLeavesTheInitialBudget(t *testing.T) {
+	node := newCluster(t, 4, 0).nodes[0]
+	initialBudget := node.GetStatistics().BlockBudget
+	node.HandleDataWait(200 * time.Millisecond)
+	node.meter.addBlock(time.Second, 1000, time.Second, node.config.Machine)
+	if budget := node.GetStatistics().BlockBudget; budget < initialBudget {
+		t.Errorf("the budget is %d, expected at least %d", budget, initialBudget)
+	}
+}
+
+func TestOnlyAnOverdueUnfilteredRoundHasASmallerBudget(t *testing.T) {
+	node := newCluster(t, 4, 0).nodes[0]
+	fullBudget := node.GetStatistics().BlockBudget
+	for timeUntilDue, expected := range map[time.Duration]types.Work{time.Second / 2: fullBudget, 0: fullBudget >> 3} {
+		if node.EnterRound(node.view, 3, node.getNow()+timeUntilDue); node.getBudget() != expected {
+			t.Errorf("the budget is %d when the block is due in %v, expected %d", node.getBudget(), timeUntilDue, expected)
+		}
+	}
+}
+
+func TestOneSlowHeightLeavesTheUsualThroughput(t *testing.T) {
+	const blockCost = 100_000
+	node, now := newCluster(t, 4, 0).nodes[0], time.Duration(0)
+	commitBlock := func(checkTime time.Duration) {
+		node.meter.addActivity(now, 1)
+		node.meter.addActivity(now+checkTime, -1)
+		now += max(checkTime, time.Second)
+		node.meter.addBlock(now, blockCost, time.Second, limits.Machine{})
+	}
+	for range throughputHeightCount {
+		commitBlock(300 * time.Millisecond)
+	}
+	if commitBlock(15 * time.Second); node.getBudget() < blockCost*9/10 {
+		t.Errorf("the budget is %d, expected at least 90%% of %d", node.getBudget(), blockCost)
 	}
 }

@@ -87,6 +87,7 @@ type testNode struct {
 	height        types.Height
 	commitHeights map[types.Hash]types.Height
 	omissionCount int
+	partCount     int
 	// deadlines and refusedHeights, the height whose block cannot include a bundle, are by bundle id.
 	deadlines      map[types.Hash]types.Time
 	refusedHeights map[types.Hash]types.Height
@@ -144,7 +145,7 @@ func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 		node := &testNode{endpoint: network.Attach(process, key.GetPublicKey()), commitHeights: map[types.Hash]types.Height{}, verifier: signatures.NewVerifier(testChainID)}
 		node.overlay = overlay.New(overlay.Config{Loop: process.NewLoop(), Network: node.endpoint, Self: node.endpoint.ID})
 		node.broadcast = broadcast.New(broadcast.Config{
-			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, NodeKey: key, OnPart: func(broadcast.Part) {},
+			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, NodeKey: key, OnPart: func(broadcast.Part) { node.partCount++ },
 		})
 		node.Mempool = New(Config{
 			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Broadcast: node.broadcast, Self: node.endpoint.ID,

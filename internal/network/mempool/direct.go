@@ -7,7 +7,8 @@ import (
 )
 
 // Every site must pull a bundle that only the proposer was sent. So a proposer verifies such a direct copy only while the
-// pulls can end before its block is due. The others wait for a tree, an offer or a later block.
+// pulls can end before its block is due. The others wait for a tree, an offer or a later block. While the pool has a backlog,
+// every bundle is overdue and the block can be filled without a pull, so a node sends a proposer one direct copy, which takes one from each firm.
 
 // maxPullRoundTrip bounds what a root gains by seeming distant.
 const maxPullRoundTrip = 250 * time.Millisecond
@@ -20,6 +21,11 @@ type pullBudget struct {
 	roundTrip, deadline time.Duration
 	// firmBytes is by the firm of the sender.
 	firmBytes map[string]int
+}
+
+// updatePoolBacklog precedes the removal of a committed block of blockBytes. A backlog is as much again, at a saturated node.
+func (m *Mempool) updatePoolBacklog(blockBytes int) {
+	m.hasPoolBacklog = m.inbox.pooledBytes+m.store.receivedBytes > 2*blockBytes+minBacklogBytes && m.meter.isSaturated(&m.view.Parameters)
 }
 
 func (m *Mempool) resetPullBudget(dueAt time.Duration) {
@@ -35,6 +41,9 @@ func (m *Mempool) resetPullBudget(dueAt time.Duration) {
 
 // hasTimeForPull reports whether the sites can pull the first bundle of direct, after the other direct copies of its sender's firm.
 func (m *Mempool) hasTimeForPull(direct *lane) bool {
+	if m.pulls.firmBytes[direct.source.firm] > 0 && m.hasPoolBacklog {
+		return false
+	}
 	availableTime := max(m.view.Parameters.GetBlockInterval(), minPeriod)
 	if m.pulls.deadline > 0 {
 		availableTime = m.pulls.deadline - m.getNow()

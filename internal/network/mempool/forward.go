@@ -60,6 +60,7 @@ type submission struct {
 	tree         overlay.Tree
 	attemptCount int
 	sendTime     time.Duration
+	sendHeight   types.Height
 	// firstTree and firstSendTime are those of the first attempt. paidBytes is what the last one has taken from the repair budget.
 	firstTree     overlay.Tree
 	firstSendTime time.Duration
@@ -220,7 +221,7 @@ func (m *Mempool) recordAttempt(sent *entry, tree overlay.Tree, topology *overla
 	if state.attemptCount == 0 {
 		state.firstTree, state.firstSendTime = tree, m.getNow()
 	}
-	state.tree, state.attemptCount, state.sendTime = tree, state.attemptCount+1, m.getNow()
+	state.tree, state.attemptCount, state.sendTime, state.sendHeight = tree, state.attemptCount+1, m.getNow(), m.view.GetHeight()
 	state.queue.inFlight[tree].pushBack(sent, &state.stateLink)
 	state.setFlightBytes(len(sent.Bytes))
 	if m.statistics.ForwardedBundles++; !topology.IsValidator() {

@@ -85,9 +85,9 @@ type inbox struct {
 	// active lists the sources with items, in round-robin order.
 	active linkedList[source]
 	items  map[broadcast.Key][]*item
-	// firmBytes and byteCount leave out the items of a poolSource.
-	firmBytes map[string]int
-	byteCount int
+	// firmBytes and byteCount leave out the items of a poolSource, which have pooledBytes.
+	firmBytes              map[string]int
+	byteCount, pooledBytes int
 
 	// No lane could be selected shortly before nextScanTime. newLanes were created since.
 	nextScanTime time.Duration
@@ -149,7 +149,9 @@ func (m *Mempool) pushItem(sender *source, tree overlay.Tree, bundle broadcast.B
 }
 
 func (i *inbox) addBytes(sender *source, delta int) {
-	if sender.kind != poolSource {
+	if sender.kind == poolSource {
+		i.pooledBytes += delta
+	} else {
 		i.firmBytes[sender.firm] += delta
 		i.byteCount += delta
 	}

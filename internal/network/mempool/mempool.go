@@ -79,6 +79,10 @@ type Mempool struct {
 	mutex sync.Mutex
 	view  *schedule.View
 	round types.Round
+	// isRoundOverdue says that the round began after its block was due.
+	isRoundOverdue bool
+	// hasPoolBacklog says that the last block has left more in the pool than it took.
+	hasPoolBacklog bool
 	// proposers holds the distinct proposers of this round and the next, and the probable ones of the next height's first two.
 	proposers []transport.PeerID
 
@@ -147,6 +151,7 @@ func (m *Mempool) EnterRound(view *schedule.View, round types.Round, dueAt time.
 	defer m.mutex.Unlock()
 	isNewHeight := view.GetHeight() != m.view.GetHeight()
 	m.view, m.round, m.proposers = view, round, listProposers(view, round)
+	m.isRoundOverdue = m.getNow() >= dueAt
 	m.resetDraft()
 	m.resetPullBudget(dueAt)
 	if isNewHeight {
@@ -165,13 +170,16 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var cost types.Work
+	byteCount := 0
 	for _, slice := range block.Slices {
+		byteCount += len(slice.Bytes)
 		for _, bundle := range slice.Bundles {
 			cost += getCost(bundle, &m.view.Parameters)
 		}
 	}
 	m.updateLead()
 	m.meter.addBlock(m.getNow(), cost, m.view.Parameters.GetBlockInterval(), m.config.Machine)
+	m.updatePoolBacklog(byteCount)
 	if m.lag.addCommit(m.getNow(), m.meter.lastBusyTime); m.lag.isLagging() {
 		m.config.Overlay.ReportLag()
 	}

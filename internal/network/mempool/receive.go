@@ -54,9 +54,13 @@ func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 	if !m.config.Overlay.GetTopology().RootTrees.Contains(message.tree) {
 		message.tree = noTree
 	}
+	var streamedKeys []broadcast.Key
 	for _, bundle := range message.bundles {
-		m.pushItem(sender, message.tree, bundle)
+		if m.pushItem(sender, message.tree, bundle); m.isStreamed(bundle.Key) {
+			streamedKeys = append(streamedKeys, bundle.Key)
+		}
 	}
+	m.supplyStreamedBundles(streamedKeys)
 	m.verifyNewItems()
 }
 

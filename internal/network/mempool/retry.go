@@ -144,19 +144,26 @@ func (m *Mempool) selectRetryTree(lostTree overlay.Tree) overlay.Tree {
 	return lostTree.Add(1)
 }
 
-// resendExpiredBundles sends the bundles again that the pools have forgotten. A root may have entered a height later than this node.
+// resendExpiredBundles sends the bundles again that the pools or the roots have forgotten. That adds no second copy, so it needs no budget.
 func (m *Mempool) resendExpiredBundles() {
-	for _, queue := range m.forwarder.queues {
-		for pending := range queue.echoed.iterateValues() {
+	resendPrefix := func(bundles *linkedList[entry], getArrival func(*submission) timestamp) {
+		for pending := range bundles.iterateValues() {
 			state := pending.submission
-			if state.echo.height == m.view.GetHeight() || !m.isExpired(timestamp{state.echo.time, state.echo.height + 1}) {
-				break
+			// A root may have entered a height later than this node.
+			if arrival := getArrival(state); arrival.height == m.view.GetHeight() || !m.isExpired(timestamp{arrival.time, arrival.height + 1}) {
+				return
 			}
 			if pending.relayedTrees != 0 {
 				m.store.relayed.removeEntry(pending)
 			}
 			state.echo, state.attemptCount, state.proposers, pending.relayedTrees = timestamp{}, 0, nil, 0
 			m.queueAttempt(pending, pending.key.GetTree())
+		}
+	}
+	for _, queue := range m.forwarder.queues {
+		resendPrefix(&queue.echoed, func(state *submission) timestamp { return state.echo })
+		for tree := range queue.inFlight {
+			resendPrefix(&queue.inFlight[tree], func(state *submission) timestamp { return timestamp{state.sendTime, state.sendHeight} })
 		}
 	}
 }
@@ -173,6 +180,9 @@ func (m *Mempool) sendOverdueBundles() {
 		overtaken = nil // The roots at another proposer's site may have them.
 		if proposer != m.config.Self && !m.isLinkTimely(proposer) {
 			continue
+		}
+		if m.hasPoolBacklog {
+			candidates = candidates[:1]
 		}
 		var bundles []broadcast.Bundle
 		for _, pending := range candidates {

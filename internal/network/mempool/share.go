@@ -85,8 +85,14 @@ func (u *usage) removeEntry(removed *entry) {
 	u.totalCost -= removed.cost
 }
 
-// newSpaceTest returns the test of whether an origin can add to u. It can use what is free of limit, and otherwise its weight's part.
+// newSpaceTest returns the test of whether an origin can add to u. It can use what is free of limit, and otherwise its firm's part,
+// as in a block. Each origin of that firm keeps an equal piece of the part, so that no entry node can fill it for the others.
 func (u *usage) newSpaceTest(limit types.Work, weights firmWeights) func(origin) bool {
+	type firmUsage struct {
+		cost        types.Work
+		originCount uint64
+	}
+	var firms map[firmKey]firmUsage
 	var totalWeight uint64
 	var sum costSum
 	return func(owner origin) bool {
@@ -94,12 +100,18 @@ func (u *usage) newSpaceTest(limit types.Work, weights firmWeights) func(origin)
 		if u.totalCost < limit && !own.isFailing {
 			return true
 		}
-		if totalWeight == 0 {
+		if firms == nil {
+			firms = map[firmKey]firmUsage{}
 			for other, cost := range u.costs {
-				otherWeight := weights.getWeight(other.firm, other.isAction)
-				totalWeight, sum = totalWeight+otherWeight.value, sum.addCost(cost, otherWeight)
+				otherWeight, used := weights.getWeight(other.firm, other.isAction), firms[other.getFirmKey()]
+				if sum = sum.addCost(cost, otherWeight); used.originCount == 0 {
+					totalWeight += otherWeight.value
+				}
+				firms[other.getFirmKey()] = firmUsage{used.cost + cost, used.originCount + 1}
 			}
 		}
-		return sum.addCost(1, own).fitsFreeCost(limit, own) || uint64(u.costs[owner])*totalWeight <= uint64(limit)*own.value
+		used := firms[owner.getFirmKey()]
+		cost := min(uint64(used.cost), uint64(u.costs[owner])*used.originCount)
+		return sum.addCost(1, own).fitsFreeCost(limit, own) || cost*totalWeight <= uint64(limit)*own.value
 	}
 }
