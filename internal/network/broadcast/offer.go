@@ -3,6 +3,7 @@ package broadcast
 import (
 	"bytes"
 	"maps"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -11,11 +12,17 @@ import (
 // maxPeerOfferKeys bounds what one peer may offer in a round. This node may lag it by several heights.
 const maxPeerOfferKeys = 4 * limits.MaxOfferedBundles
 
+// All validators offer the same bundles, and their answers would flood a busy proposer. They give it more time while they are busy
+// too, so it waits for 1/repeatDelayDivisor of that time before it repeats a request.
+const repeatDelayDivisor = 4
+
 // offerState is the receiving side of offers.
 type offerState struct {
 	keyCounts map[transport.PeerID]int
 	// requests holds the position count at which each missing bundle was requested from a peer that offered it.
 	requests map[peerKey]int
+	// isRequested holds the keys of this round's requests.
+	isRequested map[Key]bool
 }
 
 type peerKey struct {
@@ -24,7 +31,7 @@ type peerKey struct {
 }
 
 func (o *offerState) enterPosition(positionCount int) {
-	o.keyCounts = map[transport.PeerID]int{}
+	o.keyCounts, o.isRequested = map[transport.PeerID]int{}, map[Key]bool{}
 	maps.DeleteFunc(o.requests, func(_ peerKey, requestCount int) bool { return requestCount+retiredPositionCount <= positionCount })
 }
 
@@ -49,14 +56,24 @@ func (s *Service) handleOffer(peer transport.PeerID, keys []Key) {
 		return
 	}
 	s.offers.keyCounts[peer] += len(keys)
+	s.takeOffer(peer, keys, min(s.listener.GetBusyTime(), limits.MaxBusyOfferLead)/repeatDelayDivisor)
+}
+
+// takeOffer waits for repeatDelay before it asks peer for a bundle that another validator was asked for.
+func (s *Service) takeOffer(peer transport.PeerID, keys []Key, repeatDelay time.Duration) {
 	var pooled []Bundle
-	var missing []Key
+	var missing, deferred []Key
 	for _, key := range keys {
-		if held := s.pool.entries[key]; held == nil {
-			s.offers.requests[peerKey{peer, key}], missing = s.positionCount, append(missing, key)
-		} else {
+		if held := s.pool.entries[key]; held != nil {
 			pooled = append(pooled, held.Bundle)
+		} else if s.offers.isRequested[key] && repeatDelay > 0 {
+			deferred = append(deferred, key)
+		} else {
+			s.offers.requests[peerKey{peer, key}], s.offers.isRequested[key], missing = s.positionCount, true, append(missing, key)
 		}
+	}
+	if len(deferred) > 0 {
+		s.config.Loop.PostAfter(repeatDelay, func() { s.takeOffer(peer, deferred, 0) })
 	}
 	if len(pooled) > 0 {
 		s.listener.HandleOfferedBundles(peer, pooled)

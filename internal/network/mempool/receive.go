@@ -159,6 +159,8 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 	if proposerIndex > 0 {
 		lookahead /= lookaheadDivisor
 	}
+	// A coming proposer that lacks processor time must first finish the current block, or it starts its own late.
+	isDeferred := proposerIndex > 0 && m.meter.isSaturated(&m.view.Parameters)
 	hasRelaySpace, hasLookaheadSpace := m.store.relayed.newSpaceTest(relayWindow, m.weights), m.store.unvisited.newSpaceTest(lookahead, m.weights)
 	return func(candidate *lane) bool {
 		switch {
@@ -168,8 +170,10 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 			return !blockedTrees.Contains(candidate.tree) && hasRelaySpace(candidate.origin)
 		case proposerIndex < 0 || (candidate.isDirect() && !m.hasTimeForPull(candidate)):
 			return false
+		case candidate.source.kind == offerSource:
+			return true
 		default:
-			return candidate.source.kind == offerSource || hasLookaheadSpace(candidate.origin)
+			return !isDeferred && hasLookaheadSpace(candidate.origin)
 		}
 	}
 }
