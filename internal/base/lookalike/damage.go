@@ -17,7 +17,7 @@ const (
 	// maxDateLength is the length of the longest text that the date patterns are meant to match.
 	maxDateLength = 32
 	timePattern   = `(?: \d\d?[:.]\d\d(?:[:.]\d\d)?(?: ?[AaPp][Mm])?)?$`
-	restoreAdvice = "restore the original, or start it with an apostrophe if this is the original"
+	restoreAdvice = "restore the original, or start it with an apostrophe if this is the original. Never restore one that was already sent in this form"
 )
 
 // The refusals of CheckDamage. Each continues a sentence that starts with the reference.

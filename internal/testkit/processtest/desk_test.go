@@ -3,6 +3,7 @@ package processtest
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
@@ -98,4 +99,18 @@ func TestDeskCommandsReportEveryEnd(t *testing.T) {
 	c.runOnline(3, submitCycle, cycle, "'10/01/2027")
 	c.runOnline(0, "instruction cancel %s --firm firm03", "'10/01/2027")
 	expectText(t, c.runOnline(2, "cycle submit %s --deadline 1h --firm firm03 --reference=", cycle), "--reference is empty")
+}
+
+// The apostrophes stand for an earlier release, which paid these texts without them.
+func TestRerunOfADamagedReferenceThatIsPaidReportsItsOutcome(t *testing.T) {
+	c := &consortium{Devnet: devnettest.Start(t, devnettest.NewInitOptions(t, 1)), t: t}
+	submit := func(expectedStatus int, references ...string) string {
+		rows := "101,102,1,USD," + strings.Join(references, ",\n101,102,1,USD,") + ",\n"
+		return c.runOnline(expectedStatus, "transfer submit %s", writeTemporaryFile(t, "payments.csv", paymentHeader+rows))
+	}
+	submit(0, "'15-Mar", "'4000123456789010000")
+	expectText(t, submit(0, "15-Mar", "4000123456789010000"), "2 of 2 rows were executed by an earlier submission")
+	expectText(t, submit(2, "15-Mar", "16-Mar"), "line 3: reference", "lines [2], were executed earlier")
+	expectText(t, submit(2, "5000123456789010000"), "has probably rounded it")
+	submit(0, "5000123456789010000", "5000123456789012345")
 }

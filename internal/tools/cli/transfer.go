@@ -168,6 +168,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	options.Assets, options.IsAssetListPartial = assets, networkErr != nil
 	firms := payment.NewFirms(s.command.Context(), c, networkErr != nil)
 	options.FindFirm, options.Deadline, options.CanWait = firms.FindFirm, s.deadline.Time, s.isQueued
+	options.DefersDamageErrors = networkErr == nil && !s.isTradeFile
 	file, err := s.readFile(path, options, firms, clientConfig.Keys)
 	if errors.Is(err, payment.ErrNoFirmList) || (networkErr != nil && errors.Is(err, iso20022.ErrNotInDirectory)) {
 		return nil, newLedgerError(errors.Join(networkErr, err))

@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type historyCheck struct {
 	// mutex guards refusals, which is by line, and the lookupErrors of the file.
 	mutex    sync.Mutex
 	refusals map[int]error
+	// executedDamagedLines are those whose damaged reference is used.
+	executedDamagedLines []int
 	// restoredOwners has the firm of each debit account that a first use has replaced.
 	restoredOwners map[types.AccountID]string
 }
@@ -85,7 +88,7 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 		}
 	})
 	f.lookupErrors = map[string]error{}
-	for _, steps := range [][]checkStep{{check.restoreAccounts, check.checkOptionalFields}, {check.checkOriginals}} {
+	for _, steps := range [][]checkStep{{check.restoreAccounts, check.checkDamagedReferences, check.checkOptionalFields}, {check.checkOriginals}} {
 		lookups, lookupCtx := errgroup.WithContext(ctx)
 		lookups.SetLimit(maxConcurrentLookups)
 		for rows := range slices.Chunk(f.Rows, lookupRowCount) {
@@ -96,7 +99,13 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 		}
 	}
 	maps.Copy(f.owners, check.restoredOwners)
-	return f.joinRefusals(check.refusals), nil
+	refusal = f.joinRefusals(check.refusals)
+	if lines := check.executedDamagedLines; refusal != nil && len(lines) > 0 {
+		slices.Sort(lines)
+		refusal = errors.Join(refusal, fmt.Errorf("%d rows, starting with the lines %d, were executed earlier under their damaged references; "+
+			"leave those unchanged, because a restored one pays again", len(lines), lines[:min(len(lines), maxListedRows)]))
+	}
+	return refusal, nil
 }
 
 // joinRefusals returns the first of refusals, which are by line, or nil.
@@ -134,7 +143,7 @@ func (h *historyCheck) compareRows(ctx context.Context, rows []tablefile.Transfe
 		if slices.Contains(f.firms, firm) {
 			rowsByFirm[firm] = append(rowsByFirm[firm], row)
 		} else {
-			h.recordErrors(row, row.NameErr, nil) // CheckSigners refuses the others.
+			h.recordErrors(row, cmp.Or(row.NameErr, row.DamageErr), nil) // CheckSigners refuses the others.
 		}
 	}
 	for firm, firmRows := range rowsByFirm {
@@ -168,6 +177,29 @@ func (h *historyCheck) restoreAccounts(ctx context.Context, firm string, rows []
 	return nil
 }
 
+// checkDamagedReferences refuses only the unused ones. An earlier release may have paid the others, and restoring them would pay again.
+func (h *historyCheck) checkDamagedReferences(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *tablefile.TransferRow) bool { return row.DamageErr == nil })
+	transfers := make([]types.Transfer, len(rows))
+	for index, row := range rows {
+		transfers[index] = row.Transfer
+	}
+	isUsed, err := h.client.CheckUses(ctx, firm, transfers)
+	if err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index, row := range rows {
+		if isUsed[index] {
+			h.executedDamagedLines = append(h.executedDamagedLines, row.Line)
+		} else {
+			h.refusals[row.Line] = row.DamageErr
+		}
+	}
+	return nil
+}
+
 // findLookupError returns why rows must not be sent, or nil.
 func (f *File) findLookupError(rows []tablefile.TransferRow) error {
 	for index := 0; index < len(rows) && len(f.lookupErrors) > 0; index++ {
@@ -178,11 +210,11 @@ func (f *File) findLookupError(rows []tablefile.TransferRow) error {
 	return nil
 }
 
-// FindNameError returns the refusal of the first row with a name that is not known, or nil.
+// FindNameError returns the refusal of the first row with a name that is not known or a damaged reference, or nil.
 func (f *File) FindNameError() error {
 	for index := range f.Rows {
-		if row := &f.Rows[index]; row.NameErr != nil {
-			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: row.NameErr})
+		if row := &f.Rows[index]; row.NameErr != nil || row.DamageErr != nil {
+			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: cmp.Or(row.NameErr, row.DamageErr)})
 		}
 	}
 	return nil

@@ -26,6 +26,19 @@ func (t *tableReader) parseReference(column int) string {
 	return ParseReference(cell)
 }
 
+// parseDeferredReference is parseReference, which returns the refusal. A lookalike.ErrRounded is void if the column has an exact long number.
+func (t *tableReader) parseDeferredReference(column int) (reference string, damageErr error) {
+	cell := norm.NFC.String(t.getCell(column))
+	isLong, mayBeRounded := lookalike.CheckPrecision(t.getCell(column))
+	if err := lookalike.CheckDamage(cell); err != nil && !errors.Is(err, lookalike.ErrRounded) {
+		damageErr = fmt.Errorf("%s %.80q: %w", t.columns[column].name, cell, err)
+	} else if mayBeRounded {
+		damageErr = t.describeRounding(column)
+	}
+	t.precisions[column].hasExactLongNumber = t.precisions[column].hasExactLongNumber || (isLong && !mayBeRounded)
+	return ParseReference(cell), damageErr
+}
+
 // CheckRepeatedReferences refuses a row that the ledger would take for a duplicate of another row of its firm.
 // isExecuted reports whether a row's exact reference is used. Two lookalikes that an earlier rule executed are both repeats.
 func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string, isExecuted func(*TransferRow) (bool, error)) error {

@@ -23,8 +23,12 @@ func (t *tableReader) recordPrecision(column int) {
 	isLong, mayBeRounded := lookalike.CheckPrecision(cell)
 	precision.hasExactLongNumber = isLong && !mayBeRounded
 	if mayBeRounded && precision.roundedError == nil {
-		precision.roundedError = &LineError{t.current.line, fmt.Errorf("%s %q, like every long number in its column, %w", t.columns[column].name, cell, lookalike.ErrRounded)}
+		precision.roundedError = &LineError{t.current.line, t.describeRounding(column)}
 	}
+}
+
+func (t *tableReader) describeRounding(column int) error {
+	return fmt.Errorf("%s %q, like every long number in its column, %w", t.columns[column].name, t.getCell(column), lookalike.ErrRounded)
 }
 
 // checkRounding must follow the last row.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -73,6 +74,8 @@ type TransferRow struct {
 	HasDefaultCredit bool
 	// NameErr says that credit_firm is not known, or has no default account. The row is valid only if it was executed earlier.
 	NameErr error
+	// DamageErr says that a spreadsheet has probably changed the reference. The row is valid only if it was executed earlier.
+	DamageErr error
 	// Offset is the row's scheduled time, from the start of the run.
 	Offset time.Duration
 }
@@ -144,7 +147,11 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 	if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 		table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 	}
-	row.Reference = table.parseReference(referenceColumn)
+	if r.options.DefersDamageErrors {
+		row.Reference, row.DamageErr = table.parseDeferredReference(referenceColumn)
+	} else {
+		row.Reference = table.parseReference(referenceColumn)
+	}
 	if text := table.getCell(offsetColumn); text != "" {
 		var err error
 		if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
@@ -191,6 +198,11 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 	rows := slices.Concat(chunks...)
 	if err != nil {
 		return rows, layout, err
+	}
+	for index := 0; index < len(rows) && reader.table.precisions[referenceColumn].hasExactLongNumber; index++ {
+		if errors.Is(rows[index].DamageErr, lookalike.ErrRounded) {
+			rows[index].DamageErr = nil
+		}
 	}
 	if err := options.Expected.checkRows(rows); err != nil {
 		return rows, layout, err
