@@ -234,7 +234,7 @@ func appendSample(samples []time.Duration, sample time.Duration) []time.Duration
 }
 
 // getMedian returns 0 without samples.
-func getMedian(samples []time.Duration) time.Duration {
+func getMedian[T ~int64](samples []T) T {
 	if sorted := slices.Sorted(slices.Values(samples)); len(sorted) > 0 {
 		return sorted[len(sorted)/2]
 	}

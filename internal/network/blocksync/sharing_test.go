@@ -260,3 +260,17 @@ func TestMembersThatWaitForASlowHolderDoNotBypassEachOther(t *testing.T) {
 	cluster.waitForTip(time.Minute, cluster.returning)
 	cluster.requireOneCopy(int(cluster.healthy[0].server.getStatus().snapshotBytes))
 }
+
+func TestOneLargeBlockDoesNotMakeASnapshotLookCheap(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 200_000, 1e9/8)
+	cluster.extendChain(minSnapshotLag+2, cluster.healthy...)
+	cluster.healthy[0].saveSnapshot()
+	cluster.rowCount *= 4
+	cluster.extendChain(1, cluster.healthy...)
+	node := cluster.startLocatedNode(healthyCount, simnet.Location{Machine: healthyCount})
+	node.config.ApplyBlock = func(*types.Block, types.Certificate, func(error)) {}
+	if cluster.RunFor(5 * time.Second); node.installCount > 0 {
+		t.Error("the node has installed a snapshot that has more bytes than the blocks before it")
+	}
+}

@@ -34,6 +34,8 @@ const (
 	// It leaves those blocks to backfill, and the blocks of its own download to catch-up.
 	minSnapshotLag, snapshotCostFactor = 10, 2
 	maxEarlyFailures                   = 3
+	// probedBlockCount of the last maxProbedLag blocks give the size of a block. That after a lost round is several times as large.
+	probedBlockCount, maxProbedLag = 5, 30
 	// The offers are collected up to maxCollectionCount times, until half of the power has answered.
 	maxCollectionCount = 8
 	// proofRetryInterval separates the requests for a history proof to a peer that gave none.
@@ -57,9 +59,9 @@ type stateSync struct {
 	failureCount    int
 	isCollecting    bool
 	collectionCount int
-	// blockBytes is the size that a peer has claimed for a recent block, or 0.
-	blockBytes int64
-	sizeProbe  *download
+	// blockBytes is the median of the sizes that peers have claimed for recent blocks, or 0.
+	blockBytes     int64
+	sizeProbeCount int
 	// targetTime is when the target last rose.
 	targetTime time.Duration
 	// height and download are those of the active snapshot. download is nil unless it is shared.
@@ -121,7 +123,7 @@ func (s *stateSync) beginStateSync() {
 // started has few links, so it repeats that.
 func (s *stateSync) collectSnapshotOffers() {
 	s.peers.requestAllStatuses()
-	s.probeBlockSize()
+	s.probeBlockSizes()
 	s.isCollecting = true
 	s.config.Loop.PostAfter(s.config.OfferCollectionTime, func() {
 		var power types.Power
@@ -131,7 +133,7 @@ func (s *stateSync) collectSnapshotOffers() {
 			}
 		}
 		lacksOffers := 2*power < s.peers.validators.GetTotalPower() && len(s.peers.list) <= transport.MaxDirectFanout
-		if s.collectionCount++; (lacksOffers || (s.blockBytes == 0 && s.downloads.isActive(s.sizeProbe))) && s.collectionCount < maxCollectionCount {
+		if s.collectionCount++; (lacksOffers || (s.blockBytes == 0 && s.sizeProbeCount > 0)) && s.collectionCount < maxCollectionCount {
 			s.collectSnapshotOffers()
 			return
 		}
@@ -140,12 +142,29 @@ func (s *stateSync) collectSnapshotOffers() {
 	})
 }
 
-// probeBlockSize requests only the first chunk of the target's block, which is small.
-func (s *stateSync) probeBlockSize() {
-	height := s.local.getTarget()
-	if source := s.peers.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height }); source != nil && !s.downloads.isActive(s.sizeProbe) {
-		s.sizeProbe = s.downloads.startDownload(source, objectKey{kind: sharedBlockObject, index: uint64(height)}, 0, func([][]byte, error) {
-			s.blockBytes = max(s.sizeProbe.claimedBytes, s.blockBytes/2)
+// probeBlockSizes requests only the first chunks of some missing blocks, which are small.
+func (s *stateSync) probeBlockSizes() {
+	target := s.local.getTarget()
+	if s.sizeProbeCount > 0 || target <= s.local.getTip() {
+		return
+	}
+	step := min(target-s.local.getTip(), maxProbedLag) / probedBlockCount
+	var sizes []int64
+	for index := range types.Height(probedBlockCount) {
+		height := target - index*step
+		source := s.peers.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height })
+		if source == nil {
+			return
+		}
+		var probe *download
+		s.sizeProbeCount++
+		probe = s.downloads.startDownload(source, objectKey{kind: sharedBlockObject, index: uint64(height)}, 0, func([][]byte, error) {
+			if s.sizeProbeCount--; probe.claimedBytes > 0 {
+				sizes = append(sizes, probe.claimedBytes)
+			}
+			if len(sizes) > probedBlockCount/2 {
+				s.blockBytes = getMedian(sizes)
+			}
 			s.advanceSync()
 		})
 	}
@@ -153,11 +172,10 @@ func (s *stateSync) probeBlockSize() {
 
 // getSnapshotLag returns how many heights above the tip the snapshot of source must be to cost less than the blocks.
 func (s *stateSync) getSnapshotLag(source *peer) types.Height {
-	blockBytes := max(s.blockBytes, s.catchUp.recentBlockBytes)
-	if blockBytes < chunkBytes {
+	if s.blockBytes < chunkBytes {
 		return s.config.StateSyncLag
 	}
-	return min(max(types.Height(snapshotCostFactor*source.snapshotBytes/blockBytes), minSnapshotLag), s.config.StateSyncLag)
+	return min(max(types.Height(snapshotCostFactor*source.snapshotBytes/s.blockBytes), minSnapshotLag), s.config.StateSyncLag)
 }
 
 // getMinSnapshotHeight returns the lowest height at which the snapshot of source is preferred to blocks.
