@@ -29,8 +29,9 @@ func (c *Client) listOwnNodes(f *firm, failedNodes []*node, needsIndex bool) []*
 	if prompt := slices.DeleteFunc(slices.Clone(nodes), (*node).hasEntryDelay); len(prompt) >= neededCount {
 		return prompt
 	}
+	isWorthLeaving := func(n *node) bool { return n.isWorthLeaving(&f.queue.commits) }
 	// A few remaining nodes would get the load under which the others have become slow.
-	if usable := slices.DeleteFunc(slices.Clone(nodes), (*node).isTooSlowAsEntry); 2*len(usable) > neededCount {
+	if usable := slices.DeleteFunc(slices.Clone(nodes), isWorthLeaving); 2*len(usable) > neededCount {
 		return usable
 	}
 	if slices.ContainsFunc(c.pool.nodes, func(n *node) bool { return !n.isOwnedBy(f.Firm) && n.isPromptEntry() }) {

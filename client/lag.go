@@ -13,7 +13,7 @@ import (
 const (
 	// From minWatchLag on, another node is asked for the receipts. From maxEntryLag on, another one gets the batches.
 	minWatchLag, maxEntryLag = 100 * time.Millisecond, 200 * time.Millisecond
-	// minOverloadLag replaces both for the batches that an overloaded firm has already sent.
+	// minOverloadLag replaces both for the batches of an overloaded firm.
 	minOverloadLag = time.Second
 	// burstProcessingTime is what a healthy node may take for the requests that follow a block.
 	burstProcessingTime = 300 * time.Millisecond
@@ -68,6 +68,12 @@ func (n *node) getEntryDelay() time.Duration { return max(n.lag.getDelay(), n.qu
 func (n *node) hasEntryDelay() bool { return n.getEntryDelay() >= minWatchLag }
 
 func (n *node) isTooSlowAsEntry() bool { return n.getEntryDelay() >= maxEntryLag }
+
+// isWorthLeaving reports whether the firm of window should send its new batches to other firms' nodes instead of n. Saturated links
+// make nodes lag too, and the attestations of an overloaded firm's batches would then only add to their load.
+func (n *node) isWorthLeaving(window *commitWindow) bool {
+	return n.isTooSlowAsEntry() && (!window.getProgress().isOverloaded() || n.lag.getDelay() >= minOverloadLag || n.queueDelay.getDelay() >= maxEntryLag)
+}
 
 // isLagWorthCopies reports whether n lags so far that the batches which it has should go to a second node. The rows of an
 // overloaded firm wait anyway, and so does every node's work while the chain is saturated.

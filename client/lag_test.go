@@ -171,3 +171,15 @@ func TestNodeThatQueuesBehindAFarSmallerWindowThanMostIsTooSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadedFirmLeavesItsOwnNodesOnlyForALongLag(t *testing.T) {
+	for lag, expectsOwnNode := range map[time.Duration]bool{500 * time.Millisecond: true, 2 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newLagFixture()
+			f.runChain(4, map[*node]time.Duration{f.own: lag, f.sibling: lag}, f.queue.commits.recordFull)
+			if hasOwnNode := f.selectOwnNode(f.firm, nil, false) != nil; hasOwnNode != expectsOwnNode {
+				t.Errorf("an own node is selected at a lag of %v: %t, expected %t", lag, hasOwnNode, expectsOwnNode)
+			}
+		})
+	}
+}
