@@ -46,8 +46,9 @@ type sharedDownload struct {
 	done func(chunks [][]byte, source *peer, err error)
 
 	// objectBytes is 0 until it is known.
-	objectBytes int64
-	chunks      []sharedChunk
+	objectBytes   int64
+	chunks        []sharedChunk
+	receivedCount int
 	// firstMissingIndex is len(chunks) once the object is complete.
 	firstMissingIndex int
 	source            *peer
@@ -307,7 +308,7 @@ func (s *sharedDownloader) handleChunk(sender *peer, response *chunkResponse) bo
 	if object.chunks[index] = (sharedChunk{data: response.data}); index == 0 {
 		object.source = sender
 	}
-	if object.objectBytes == 0 {
+	if object.receivedCount++; object.objectBytes == 0 {
 		object.setObjectBytes(response.objectBytes)
 	}
 	for !object.isComplete() && object.chunks[object.firstMissingIndex].data != nil {

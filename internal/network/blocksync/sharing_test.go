@@ -274,3 +274,24 @@ func TestOneLargeBlockDoesNotMakeASnapshotLookCheap(t *testing.T) {
 		t.Error("the node has installed a snapshot that has more bytes than the blocks before it")
 	}
 }
+
+func TestLostSizeProbesDoNotStartAReplayOfTheChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newSiteCluster(t, 50_000, 1e9/8)
+	cluster.extendChain(3*minSnapshotLag, cluster.healthy...)
+	cluster.healthy[0].saveSnapshot()
+	cluster.extendChain(1, cluster.healthy...)
+	refusedCount, hasRequestedFirstBlock := 0, false
+	cluster.rewriteMessages(func(_, _ int, original message) message {
+		if request, isRequest := original.(*chunkRequest); isRequest && request.key.kind == sharedBlockObject && refusedCount < probedBlockCount {
+			request.key.index, refusedCount = 1<<40, refusedCount+1
+		} else if isRequest && request.key.kind == blockObject && request.key.index == 1 && !request.isBackground() {
+			hasRequestedFirstBlock = true
+		}
+		return original
+	})
+	node := cluster.startLocatedNode(healthyCount, simnet.Location{Machine: healthyCount})
+	if cluster.waitUntil(5*time.Second, "state sync", node.isAtTip); hasRequestedFirstBlock {
+		t.Error("the node has requested block 1, although a snapshot is cheaper")
+	}
+}

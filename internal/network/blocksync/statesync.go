@@ -36,7 +36,7 @@ const (
 	maxEarlyFailures                   = 3
 	// probedBlockCount of the last maxProbedLag blocks give the size of a block. That after a lost round is several times as large.
 	probedBlockCount, maxProbedLag = 5, 30
-	// The offers are collected up to maxCollectionCount times, until half of the power has answered.
+	// The offers are collected up to maxCollectionCount times, until half of the power has answered and the size of a block is known.
 	maxCollectionCount = 8
 	// proofRetryInterval separates the requests for a history proof to a peer that gave none.
 	proofRetryInterval = 2 * time.Second
@@ -93,7 +93,7 @@ func (s *stateSync) getEarnedTime() time.Duration {
 	if s.download == nil || s.config.Loop.GetMonotonicTime() > s.targetTime+maxSilence {
 		return 0
 	}
-	return ratelimit.GetCost(s.download.firstMissingIndex*chunkBytes, minSuspensionBytesPerSecond)
+	return ratelimit.GetCost(s.download.receivedCount*chunkBytes, minSuspensionBytesPerSecond)
 }
 
 // isWaitingForFirstSnapshot keeps a node without a block from applying one while a snapshot is on offer. With that block it
@@ -133,7 +133,7 @@ func (s *stateSync) collectSnapshotOffers() {
 			}
 		}
 		lacksOffers := 2*power < s.peers.validators.GetTotalPower() && len(s.peers.list) <= transport.MaxDirectFanout
-		if s.collectionCount++; (lacksOffers || (s.blockBytes == 0 && s.sizeProbeCount > 0)) && s.collectionCount < maxCollectionCount {
+		if s.collectionCount++; (lacksOffers || s.blockBytes == 0) && s.collectionCount < maxCollectionCount {
 			s.collectSnapshotOffers()
 			return
 		}
