@@ -13,7 +13,8 @@ import (
 // scheduleRootPull asks proposer for the bundles of part that this node should relay as a root, unless they arrive within rootDelay.
 func (s *Service) scheduleRootPull(part *partState, proposer transport.PeerID) {
 	rootTrees, state := s.config.Overlay.GetTopology().RootTrees, part.pull
-	if proposer == s.self || !slices.ContainsFunc(state.notedKeys, func(key Key) bool { return rootTrees.Contains(key.GetTree()) }) {
+	// On slow links the entry node's copy is probably in a queue.
+	if proposer == s.self || s.AreLinksSlow() || !slices.ContainsFunc(state.notedKeys, func(key Key) bool { return rootTrees.Contains(key.GetTree()) }) {
 		return
 	}
 	s.config.Loop.PostAfter(s.puller.rootDelay, func() {

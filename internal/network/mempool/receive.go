@@ -160,7 +160,9 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 		lookahead /= lookaheadDivisor
 	}
 	// A coming proposer that lacks processor time must first finish the current block, or it starts its own late.
-	isDeferred := proposerIndex > 0 && m.meter.isSaturated(&m.view.Parameters)
+	// Only the next one verifies the pool's bundles then, and none verifies direct copies.
+	isSparing := proposerIndex > 0 && m.meter.isSaturated(&m.view.Parameters)
+	skipsPool := isSparing && m.view.Validators.GetValidator(m.view.PredictNextProposer(0)).NodeKey != m.config.Self
 	hasRelaySpace, hasLookaheadSpace := m.store.relayed.newSpaceTest(relayWindow, m.weights), m.store.unvisited.newSpaceTest(lookahead, m.weights)
 	return func(candidate *lane) bool {
 		switch {
@@ -168,12 +170,12 @@ func (m *Mempool) newLaneFilter() func(*lane) bool {
 			return false
 		case candidate.tree != noTree:
 			return !blockedTrees.Contains(candidate.tree) && hasRelaySpace(candidate.origin)
-		case proposerIndex < 0 || (candidate.isDirect() && !m.hasTimeForPull(candidate)):
+		case proposerIndex < 0 || (candidate.isDirect() && (isSparing || !m.hasTimeForPull(candidate))):
 			return false
 		case candidate.source.kind == offerSource:
 			return true
 		default:
-			return !isDeferred && hasLookaheadSpace(candidate.origin)
+			return !skipsPool && hasLookaheadSpace(candidate.origin)
 		}
 	}
 }
