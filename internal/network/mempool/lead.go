@@ -13,8 +13,8 @@ const (
 	// The first smallShareCost of a share is a few packets, which pass the backlogs and are cheap to pull. It has smallShareLead.
 	smallShareCost types.Work = 256
 	smallShareLead            = 200 * time.Millisecond
-	// A claim of slow links may be false. The lead doubles only for longLeadHeightCount heights after this node has waited
-	// for a block's data for longDataWait.
+	// A claim of slow links may be false. The lead doubles only while this node's own uplink is slow, and for longLeadHeightCount
+	// heights after it has waited for a block's data for longDataWait.
 	longDataWait        = 250 * time.Millisecond
 	longLeadHeightCount = 16
 )
@@ -32,7 +32,7 @@ func (m *Mempool) newLeadTest() func(*share) bool {
 		return func(*share) bool { return true }
 	}
 	now, lead := m.getNow(), limits.SlowLinkLead
-	if m.view.GetHeight() <= m.longLeadEndHeight {
+	if m.view.GetHeight() <= m.longLeadEndHeight || now < max(m.pacer.pacedUntil, m.forwarder.pacer.pacedUntil) {
 		lead *= 2
 	}
 	return func(owner *share) bool {
