@@ -84,3 +84,9 @@ it has not executed a cut of 200 ms ago. The quiet firm's p99, from the first se
 With 30% dropping what they should relay, 32 simulated validators between continents had a p99 above 1.5 s in 14 of 80 seeds with 0.5.0, and now in 23. **Wrong guess:** the repair budget. With an unlimited one it is 22.
 After a warm-up of 12 s it is 2 and 7 of 48. Six of those seven had one height of 1.5 to 2.0 s, each with a faulty proposer: the simulated fault also drops its own pulls, so it enters its height late. A faulty proposer can always do that.
 With censors, 16 seeds had 2.14 to 3.36 s with 0.5.0, and now 2.14 to 3.48 s.
+
+## A test that needed the first block's overshoot
+
+`TestOverloadCostsOnlyTheExcess` expects 90% of 12,500 transfers a second, which is the capacity with gathered bundles. Its case without admission gave each batch a bundle of its own. That costs 84.5 µs a row, and messages take 6% of the core,
+so it cannot exceed 11,120; the measured use of the core was 100%. It had passed because the first block, of 34,000 rows, was executed before the measurement and committed within it. Without that block, five seeds had 10,655 to 11,295.
+The case now gathers its bundles, as an entry node of 0.5.0 does, with the same limits, seed and times. Eight seeds have 11,275 to 12,745; one of them fails, with four lost rounds.

@@ -77,3 +77,4 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Not reviewed |
 | `TestParentThatNeverHasTheBlockDelaysCatchUpOnce`, `TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers` | Blocks no longer come from tree parents. `TestFaultyMemberDelaysCatchUpForABoundedTime` has the first one's 7 s, also for a lying and a refusing member. The second allows 1.5 copies instead of 2 | Not reviewed |
 | The `own_legs_only` check of the black-box checker | It let a group's signer read another signer's row only by reference. [Nodes now serve it by position too](bugs/counterparty-cannot-read-every-leg.md), as the API's page promises to submitters, so the check does not depend on the kind of read | As strict as that page. A reader that has signed no row of the group still fails, and the seeded defect is still caught |
+| `TestOverloadCostsOnlyTheExcess`, without admission | Its entry nodes gather batches into bundles, because [its limit was above the capacity for single ones](credit-and-pacing.md#a-test-that-needed-the-first-blocks-overshoot) | Not reviewed |

@@ -43,6 +43,8 @@ type Options struct {
 	SlowMachineCount int
 	// SkipsAdmission makes every entry node submit each batch at once, as a faulty one can.
 	SkipsAdmission bool
+	// GathersUngatedBatches makes such a node fill its bundles as the others do. Otherwise each batch has a bundle of its own.
+	GathersUngatedBatches bool
 }
 
 // Node is one validator.
@@ -80,14 +82,15 @@ type Cluster struct {
 	Filter func(*simnet.Message) bool
 
 	// blockHashes holds the first commit of each height from 1.
-	blockHashes     []types.Hash
-	submissions     map[types.Hash]*submission
-	referenceCount  uint64
-	lookupCount     uint64
-	keepsBacklog    bool
-	failoverTimeout time.Duration
-	processors      map[int]*simnet.Processor
-	outage          outage
+	blockHashes           []types.Hash
+	submissions           map[types.Hash]*submission
+	referenceCount        uint64
+	lookupCount           uint64
+	keepsBacklog          bool
+	failoverTimeout       time.Duration
+	gathersUngatedBatches bool
+	processors            map[int]*simnet.Processor
+	outage                outage
 	// report is nil outside the measured time of Run.
 	report *Report
 	err    error
@@ -120,7 +123,8 @@ func NewCluster(options Options) (*Cluster, error) {
 	}
 	c := &Cluster{
 		Scheduler: simnet.NewScheduler(options.Seed), submissions: map[types.Hash]*submission{}, processors: map[int]*simnet.Processor{},
-		Chain: modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
+		gathersUngatedBatches: options.GathersUngatedBatches,
+		Chain:                 modelchain.NewWithFirms(firms, powers, accountsPerFirm*int(firms[len(firms)-1]+1), parameters),
 	}
 	c.Network = c.NewNetworkOn(options.Topology)
 	c.Network.Intercept = c.interceptMessage

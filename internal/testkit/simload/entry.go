@@ -24,6 +24,8 @@ type entryState struct {
 	nextBundleTime      time.Duration
 	// refusedBatches are the queued batches that the gate refused at the latest commit.
 	refusedBatches []*types.Batch
+	// ungatedBatches wait for the next bundles of a node that skips admission.
+	ungatedBatches []*types.Batch
 	// backlog holds the batches that wait at the node's clients.
 	backlog []*submission
 	// lookups holds the open attestation requests by id.
@@ -65,6 +67,9 @@ func (c *Cluster) admitBatch(entry *Node, batch *types.Batch) bool {
 	case !entry.SkipsAdmission:
 		c.scheduleBundling(entry)
 		isAdmitted = entry.gate.EnqueueBatch(c.GetTime(), batch, "")
+	case batch.GetRowFirm(0) == entry.Firm && c.gathersUngatedBatches:
+		entry.ungatedBatches = append(entry.ungatedBatches, batch)
+		c.scheduleBundling(entry)
 	case batch.GetRowFirm(0) == entry.Firm:
 		isAdmitted = entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.Endpoint.Label, []*types.Batch{batch})) == nil
 	default:
@@ -106,16 +111,27 @@ func (c *Cluster) scheduleBundling(entry *Node) {
 	entry.isBundlingScheduled = true
 	c.Schedule(entry.nextBundleTime-c.GetTime(), func() {
 		entry.isBundlingScheduled, entry.nextBundleTime = false, c.GetTime()+bundleInterval
-		for batches := entry.gate.TakeAdmittedBatches(); len(batches) > 0; {
-			batchCount := 1
-			for work := batches[0].GetWork(); batchCount < len(batches) && batches[batchCount].GetRowFirm(0) == batches[0].GetRowFirm(0) &&
-				work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
-				work += batches[batchCount].GetWork()
-			}
-			c.bundleBatches(entry, batches[:batchCount])
-			batches = batches[batchCount:]
+		for _, batches := range groupBatches(entry.gate.TakeAdmittedBatches()) {
+			c.bundleBatches(entry, batches)
 		}
+		for _, batches := range groupBatches(entry.ungatedBatches) {
+			_ = entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.Endpoint.Label, batches)) // A refused batch stays unconfirmed.
+		}
+		entry.ungatedBatches = nil
 	})
+}
+
+// groupBatches splits batches, in order, into those of each bundle.
+func groupBatches(batches []*types.Batch) (groups [][]*types.Batch) {
+	for len(batches) > 0 {
+		batchCount := 1
+		for work := batches[0].GetWork(); batchCount < len(batches) && batches[batchCount].GetRowFirm(0) == batches[0].GetRowFirm(0) &&
+			work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
+			work += batches[batchCount].GetWork()
+		}
+		groups, batches = append(groups, batches[:batchCount]), batches[batchCount:]
+	}
+	return groups
 }
 
 func (c *Cluster) submitBundle(entry *Node, bundle *types.Bundle) {

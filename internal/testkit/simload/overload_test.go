@@ -21,7 +21,7 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 			t.Parallel()
 			cluster := modelchain.Must(NewCluster(Options{
 				Seed: 1, Topology: simnet.NewLocalTopology(), ValidatorCount: 8, ValidatorsPerMachine: 8, CoresPerMachine: 1,
-				BlockInterval: time.Second, SkipsAdmission: test.skipsAdmission,
+				BlockInterval: time.Second, SkipsAdmission: test.skipsAdmission, GathersUngatedBatches: true,
 			}))
 			report := modelchain.Must(cluster.Run(Load{
 				TransfersPerSecond: test.factor*capacity - 500, QuietTransfersPerSecond: 500, TransfersPerBatch: 50, WarmUp: 4 * time.Second, Duration: 10 * time.Second,
