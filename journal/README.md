@@ -22,7 +22,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Failures and the signer
 
 - [The wait of a firm whose machines fail](failover.md)
-- [A firm whose own nodes lag](lagging-entry-nodes.md)
+- [A firm whose own nodes are short of CPU](lagging-entry-nodes.md)
 - [The wait while machines fail](failure-tail.md)
 - [Probing the coming proposers](probing-ahead.md). **Superseded** by [failure-tail](failure-tail.md)
 - [Delays that a faulty or failed validator caused](bounded-delays.md)

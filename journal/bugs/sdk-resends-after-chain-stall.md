@@ -14,3 +14,5 @@ One silent node now starts a probe of every operator, so that a whole site is fo
 **Cost.** A node that withholds batches from before a stall keeps them for 2.5 s after it, and for up to 10 s while the firm's other receipts arrive. A node that fails its probes is left as fast as before.
 
 **Tests.** `TestStallOfTheChainIsNoOmissionOfTheEntryNode`, `TestRequestsThatOutlastAStallOfTheChainReturnToTheirNode`, `TestSilentRequestIsRepeatedLateWhileEveryNodeIsDown`, `TestSilentNodeStartsAProbeOfEveryOperator`.
+
+**Not shown on real processes.** In three later alternating pairs of the same outage, neither client had more than 2 such rows, and no run was long enough for the other two timeouts.
