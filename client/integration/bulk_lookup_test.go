@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -70,7 +71,7 @@ func (c *cluster) newCountingClient(pathSuffix string, changeConfig func(*client
 		})
 		c.requireSuccess(err)
 	}
-	reader, err := client.New(config, client.Options{})
+	reader, err := client.New(config, client.Options{HedgeDelay: time.Minute}) // A hedge on a busy machine would count too.
 	c.requireSuccess(err)
 	c.t.Cleanup(func() { _ = reader.Close() })
 	return reader, callCount
