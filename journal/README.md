@@ -112,9 +112,10 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## CPU time and memory
 
 - [What a validator spends on a transfer](transfer-cost.md)
+- [A validator's processor time on shared cores](shared-cores.md)
 - [Checking pooled bundles while the validators vote](lookahead.md)
 - [Batch signatures](signatures.md). Continued in [key-tables](key-tables.md)
-- [Ed25519 with a table for each registered key](key-tables.md)
+- [Ed25519 with a table for each registered key](key-tables.md). Continued in [shared-cores](shared-cores.md)
 - [One BLS library, in Go](bls-library.md)
 - [Hashing, signature checks and decoding](hashing.md). **Partly superseded** by [hash-once](hash-once.md), [multi-buffer-hashing](multi-buffer-hashing.md) and [key-tables](key-tables.md)
 - [Hashing each row once](hash-once.md)

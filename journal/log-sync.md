@@ -74,8 +74,8 @@ in a virtual machine. Each synced chunk is now evicted, so that the next one can
 | Pages stay cached | 0.34, 1.13, 1.79, 1.83 | 0.71, 1.51, 2.33, 2.18 |
 | **Evicted** | 0.30, 0.33, 0.28, 0.36 | 0.69, 0.74, 0.65, 0.70 |
 
-The cost is that a restart or a peer reads the snapshot from the disk. Log appends took 6.4% in the same profiles; evicting old
-parts of the log was not tried.
+The cost is that a restart or a peer reads the snapshot from the disk. Log appends took 6.4% in the same profiles; old
+parts of the log are [now evicted too](shared-cores.md#each-change-by-itself).
 
 ## Torn tail or damage
 

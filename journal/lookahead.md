@@ -14,5 +14,13 @@ It still checks attesters and signers under its own height, and asks the signatu
 | A relay sends forged bundles, or the node lags | One refused or far-ahead bundle mutes its source for 1 s |
 | A batch is displaced from the signature cache before its slice: by counting, 16% after a second at 45,000 a second | A second table remembers whole bundles |
 
+The lookahead pauses while a block's result is computed, because the commit waits for that.
+
+**Measured.** On the cluster at 170,000 transfers a second it did two thirds of all decoding, verification and preparation. Its gain in goodput there was not separated from other changes.
+It costs nothing: with half of five validators changed, and then the other half, their processor time differed by 0.5%. Where no core is idle it gains nothing either: ten validators and
+their load on six cores, 40 ms apart and with a signature for each row, executed 27,400 a second without it and 27,800 with it, in one run each.
+
+At first a slice copied all its prepared rows into one buffer, which allocated 30 bytes a row. Execution now copies 256 rows at a time.
+
 **Not built.** Letting every mempool verify its pool, as a proposer's does: its maps cost about 1 µs a batch, and it neither prepares nor passes on what it decodes.
 [Streaming the next block during the votes](saturation-scheduling.md#streaming-during-the-votes) changes the protocol, and needs a prediction of the proposer.

@@ -1,6 +1,6 @@
 // Package ed25519table verifies Ed25519 signatures under the ZIP-215 rules with a precomputed table for each key. It
 // decides each signature by itself, without random weights, and handles only public values. The notation is that of
-// RFC 8032. See journal/key-tables.md.
+// RFC 8032. See journal/key-tables.md and journal/shared-cores.md.
 package ed25519table
 
 import (

@@ -10,7 +10,7 @@ const (
 )
 
 // evictOldChunks notes the chunks that an append from offset start has completed, and evicts as many old ones. Later appends then
-// reuse their pages, which costs far less than fresh ones. journal/log-sync.md has the measurement.
+// reuse their pages, which costs far less than fresh ones. journal/shared-cores.md has the measurement.
 func (l *segmentLog) evictOldChunks(start int64) {
 	for chunk := start / evictionChunkBytes; chunk < l.size/evictionChunkBytes; chunk++ {
 		l.cachedChunks = append(l.cachedChunks, location{segment: l.segment, offset: chunk * evictionChunkBytes})
