@@ -1,6 +1,10 @@
 package mempool
 
-import "time"
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
 
 // IsChecking reports whether this node is checking any slice, or any bundle of the mempool.
 func (m *Mempool) IsChecking() bool {
@@ -16,4 +20,11 @@ func (m *Mempool) HandleEarlyChecks(duration time.Duration) {
 	defer m.mutex.Unlock()
 	m.meter.busyTime += duration
 	m.meter.jobTime += duration
+}
+
+// GetBudget returns the cost of a full block of this round.
+func (m *Mempool) GetBudget() types.Work {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getBudget()
 }

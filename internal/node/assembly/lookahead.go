@@ -46,7 +46,10 @@ type lookahead struct {
 	// heldBytes counts the entries that are not taken, waitingBytes those that no job has started, and preparedWork those with a result.
 	heldBytes, waitingBytes int
 	preparedWork            types.Work
-	mutedUntil              map[transport.PeerID]time.Duration
+	// wastedWork is that of the results that have recently expired. jobTime and jobWork are decaying sums of the recent jobs.
+	wastedWork, jobWork types.Work
+	jobTime             time.Duration
+	mutedUntil          map[transport.PeerID]time.Duration
 	// isScheduled says that a job is running, or that an attempt to start one is posted.
 	isScheduled, isExpiryScheduled bool
 }
@@ -68,8 +71,6 @@ type earlyCheck struct {
 	bundle   *types.Bundle
 	prepared ledger.PreparedBundle
 	work     types.Work
-	// duration is the bundle's share of the time of its job.
-	duration time.Duration
 }
 
 func (e *lookaheadEntry) getCost() int { return len(e.encoded.Bytes) + lookaheadOverheadBytes }
@@ -108,8 +109,9 @@ func (l *lookahead) expireEntries() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, count := l.loop.GetMonotonicTime(), 0
+	l.wastedWork = l.wastedWork * 15 / 16
 	for ; count < len(l.arrivals) && l.arrivals[count].job == nil && now >= l.arrivals[count].arrivalTime+lookaheadLifetime; count++ {
-		l.takeEntry(l.arrivals[count])
+		l.wastedWork += l.takeEntry(l.arrivals[count]).work
 		delete(l.entries, l.arrivals[count].digest)
 	}
 	l.arrivals, l.nextIndex = slices.Delete(l.arrivals, 0, count), max(l.nextIndex-count, 0)
@@ -117,6 +119,7 @@ func (l *lookahead) expireEntries() {
 		l.loop.PostAfter(lookaheadLifetime/4, l.expireEntries)
 	} else {
 		clear(l.mutedUntil)
+		l.wastedWork = 0
 	}
 	l.scheduleJob(0)
 }
@@ -186,22 +189,48 @@ func (l *lookahead) startJob() {
 		l.isScheduled = false
 		l.scheduleJob(delay)
 	}
-	if l.isPaused.Load() || l.config.Mempool.IsChecking() {
+	if l.isPaused.Load() || l.config.Mempool.IsChecking() || !l.hasSpace(l.config.Mempool.GetBudget()) {
 		reschedule(lookaheadPollInterval)
 		return
 	}
-	l.loop.RunInBackground(l.runJob, func() { reschedule(0) })
+	var work types.Work
+	startTime := l.loop.GetMonotonicTime()
+	l.loop.RunInBackground(func() { work = l.runJob() }, func() {
+		l.addJobTime(work, l.loop.GetMonotonicTime()-startTime)
+		reschedule(0)
+	})
+}
+
+// hasSpace keeps the results within half of a block of budget. Blocks take a backlog in another order than it arrived, so expired
+// results keep their space for some seconds: other validators of the machine could have used that time.
+func (l *lookahead) hasSpace(budget types.Work) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.preparedWork+l.wastedWork < budget/2
+}
+
+func (l *lookahead) addJobTime(work types.Work, duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if work > 0 {
+		l.jobWork, l.jobTime = l.jobWork*15/16+work, l.jobTime*15/16+duration
+	}
+}
+
+// estimateTime returns the time that the recent jobs have taken for work.
+func (l *lookahead) estimateTime(work types.Work) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Duration(float64(l.jobTime) * float64(work) / float64(max(l.jobWork, 1)))
 }
 
 // runJob claims and returns its entries within one call, so takeChecks never waits for a job that has not started.
-func (l *lookahead) runJob() {
+func (l *lookahead) runJob() (work types.Work) {
 	var job sync.WaitGroup
 	job.Add(1)
 	defer job.Done()
-	startTime, entries := l.loop.GetMonotonicTime(), l.claimEntries(&job)
-	view := l.config.State.GetView()
+	entries, view := l.claimEntries(&job), l.config.State.GetView()
 	valid, bundles := l.checkEntries(view, entries)
-	var work types.Work
 	for index, prepared := range ledger.PrepareBundles(view.Protocol, bundles) {
 		valid[index].result = earlyCheck{bundle: bundles[index], prepared: prepared, work: bundles[index].GetWork()}
 		work += valid[index].result.work
@@ -215,10 +244,9 @@ func (l *lookahead) runJob() {
 		if entry.job = nil; entry.result.bundle == nil {
 			l.mutedUntil[entry.source] = now + lookaheadMutePeriod
 			l.takeEntry(entry)
-		} else {
-			entry.result.duration = (now - startTime) * time.Duration(entry.result.work) / time.Duration(work)
 		}
 	}
+	return work
 }
 
 // claimEntries gives job the oldest waiting entries, and drops those of muted sources.

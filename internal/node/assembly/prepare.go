@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -73,13 +72,13 @@ func (a *Assembler) takeEarlyChecks(entry *part) []earlyCheck {
 	}
 	checks := a.lookahead.takeChecks(entry.bundles)
 	entry.bundles = slices.Clone(entry.bundles) // The broadcast service shares them.
-	var duration time.Duration
+	var work types.Work
 	for index := range checks {
-		if duration += checks[index].duration; checks[index].bundle != nil {
+		if work += checks[index].work; checks[index].bundle != nil {
 			entry.bundles[index] = checks[index].bundle.GetEncoded()
 		}
 	}
-	a.config.Mempool.HandleEarlyChecks(duration)
+	a.config.Mempool.HandleEarlyChecks(a.lookahead.estimateTime(work))
 	return checks
 }
 
