@@ -9,7 +9,19 @@ a typical validator among 200. Runs took 25 s on a million accounts, and all pas
 
 ## Totals
 
-TOTALS
+µs of user and system time that a bystander spent on a transfer, alternating. The new build also has this period's changes outside this page.
+
+| Load | 0.5.0 | Now |
+|---|---|---|
+| 100,000 a second | 2.23, 2.24, 2.28 | 2.35, 2.40, 2.43 |
+| The same while the virtual machine had to supply fresh pages; an earlier build | 2.58, 2.65 | 2.42, 2.36 |
+| 22,000 a second with a signature each | 12.4, 11.6, 11.8 | 11.3, 11.1, 11.2 |
+| 20,000 a second, of which 30% wait | 10.5, 10.0, 10.7 | 10.6, 11.3, 11.2; before [the fix](bugs/waiting-rows-slower-than-release.md) 12.4 |
+| 15,000 a second, 30% in co-signed groups; an earlier build | 9.2 | 9.4 |
+| 100,000 a second, most of the credits in dollars to one account; an earlier build | 2.20 | 2.26 |
+
+**So a plain transfer takes 6% more than in 0.5.0** where fresh pages are cheap. The cause was not isolated. In a mixed cluster, preparation took 14% more and execution 5% more, which points to the lookahead's
+rows leaving the cache before they execute, and to the short messages' hashing below.
 
 ## Where the time goes
 

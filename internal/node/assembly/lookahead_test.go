@@ -89,9 +89,13 @@ func TestLookaheadIsBoundedAndRecoversFromBundlesThatNoSliceNames(t *testing.T) 
 	h := newHarness()
 	h.assembler.HandlePooledBundles(transport.PeerID{1}, h.newLargeBundles("a", 210))
 	h.requireVerifiedBundles(t, "flood", 198)
-	h.scheduler.RunFor(4 * time.Second)
+	h.scheduler.RunFor(2 * time.Second)
 	h.assembler.HandlePooledBundles(transport.PeerID{1}, h.newLargeBundles("b", 2))
-	h.requireVerifiedBundles(t, "after the lifetime", 200)
+	h.scheduler.RunFor(600 * time.Millisecond)
+	h.requireVerifiedBundles(t, "just after the results have expired", 198)
+	h.scheduler.RunFor(4 * time.Second)
+	h.assembler.HandlePooledBundles(transport.PeerID{1}, h.newLargeBundles("c", 2))
+	h.requireVerifiedBundles(t, "later", 202)
 }
 
 func TestSliceWaitsForTheJobThatHasItsBundles(t *testing.T) {
