@@ -21,7 +21,7 @@ a typical validator among 200. Runs took 25 s on a million accounts, and all pas
 | 100,000 a second, most of the credits in dollars to one account; an earlier build | 2.20 | 2.26 |
 
 **So a plain transfer takes 6% more than in 0.5.0** where fresh pages are cheap. The cause was not isolated. In a mixed cluster, preparation took 14% more and execution 5% more, which points to the lookahead's
-rows leaving the cache before they execute, and to the short messages' hashing below.
+rows leaving the cache before they execute.
 
 ## Where the time goes
 
@@ -50,7 +50,7 @@ Percent of a validator's time. The cluster has 200 validators with AVX-512; its 
 | Ed25519 has 4 planes instead of 8, and a busy key a table of 480 KiB: 300 multiplications instead of 392. With the next row | `BenchmarkVerify`, AVX2, calls of 256: lowest and median µs of 15 runs | 4.8; 5.5 | 3.7; 4.3. Other keys 4.4; 5.3 |
 | SHA-512 on 4 lanes of AVX2 | ns for 144 bytes, alternating: lowest and median of 15 | 372; 413 | 227; 233 |
 | SHA-256 of long messages two at a time | The same for 4 KiB | 2,637; 2,723 | 1,752; 1,800 |
-| Its cost: the kernel now loads its state | The same for 80 bytes | 53; 55 | 55; 61 |
+| Short messages, for which the kernel now loads its state | The same for 80 bytes, two series | 53; 55 and 55; 59 | 55; 61 and 56; 59 |
 | A group's first table entries are loaded together, since the kernel cannot prefetch them | Samples in `Verify` for a bystander, both builds in one cluster | 2,069 | 1,975 |
 | Needs are counted only for queues of over 16 rows | `BenchmarkQueues` with 30% waiting rows, three builds at once on one core, ms for the slices. 0.5.0 took 88, 89, 103 | 113, 120, 131 | 90, 94, 97 |
 
@@ -67,7 +67,7 @@ that is over 64 MiB behind the log's end is first read from the disk. At 50 rows
 | Tables of 1.7 MiB for busy keys, with 276 multiplications | 4.3 and 4.6 µs against 4.0 and 4.2: cache misses |
 | `GOGC=100` with a signature each, for half of the bystanders and then for the others | 3% less time for 100 MB more |
 | A timer slack of 500 µs, against the monitor thread's 275 wake-ups a second, which take 3% | No fewer wake-ups |
-| Padding eight short messages before hashing them | No gain |
+| Padding eight short messages before hashing them, and a constant initial state for them | No gain |
 | In the ordered index: nodes of 16, a search without branches, and a bound on the scan for a node's minimum | Each within the noise |
 
 **Not built.** A relay copies each bundle out of its message and encodes it again for its children, which is a quarter of the allocated bytes. Keeping the message would let one bundle retain uncounted memory.
