@@ -42,12 +42,13 @@ func (c *Client) locateTransfers(ctx context.Context, firmName string, transfers
 	if err != nil || len(transfers) == 0 {
 		return nil, err
 	}
-	rows := make([]*row, len(transfers))
+	rows, values := make([]*row, len(transfers)), make([]row, len(transfers))
 	for index, transfer := range transfers {
 		if err := types.ValidateReference(transfer.Reference); err != nil {
 			return nil, err
 		}
-		rows[index] = &row{firm: f, transfer: transfer}
+		values[index] = row{firm: f, transfer: transfer}
+		rows[index] = &values[index]
 	}
 	callCtx, cancel := c.newCallContext(ctx)
 	defer cancel()

@@ -40,7 +40,7 @@ A request can differ from the payment in nothing but `OrgnlMsgId` or the credito
 | Require the amount and the payee in every request | Rejected: it refuses the documented example, although nearly every UETR has one message |
 | Record the `MsgId` of every message | Rejected: a further signature for each ordinary payment, and older payments have no record |
 | Refuse every request that names another firm as creditor | [Tried](bugs/payment-through-intermediary-cannot-be-cancelled.md): a payment through an intermediary could not be recalled |
-| Record only the two rare facts: a rejection, and a creditor behind the payee | Chosen. An ordinary payment costs nothing more |
+| Record only the rare facts: a rejection, [a missing result](bugs/status-request-after-timeout-reports-other-payment.md), and a creditor behind the payee, [before its payment](bugs/lost-creditor-record-blocks-cancellation.md) | Chosen. An ordinary payment costs nothing more |
 
 A record is a used reference: a cancellation of itself, which has the status `not_found`. It needs no new rule of the ledger, and a repeat stores nothing.
 A rejection has one record with its `MsgId`, so that a request for the first message still works, and one without, for a request that names no message.

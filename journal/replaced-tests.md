@@ -78,3 +78,6 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | `TestParentThatNeverHasTheBlockDelaysCatchUpOnce`, `TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers` | Blocks no longer come from tree parents. `TestFaultyMemberDelaysCatchUpForABoundedTime` has the first one's 7 s, also for a lying and a refusing member. The second allows 1.5 copies instead of 2 | Not reviewed |
 | The `own_legs_only` check of the black-box checker | It let a group's signer read another signer's row only by reference. [Nodes now serve it by position too](bugs/counterparty-cannot-read-every-leg.md), as the API's page promises to submitters, so the check does not depend on the kind of read | As strict as that page. A reader that has signed no row of the group still fails, and the seeded defect is still caught |
 | `TestOverloadCostsOnlyTheExcess`, without admission | Its entry nodes gather batches into bundles, because [its limit was above the capacity for single ones](credit-and-pacing.md#a-test-that-needed-the-first-blocks-overshoot) | Not reviewed |
+| `TestNextReferenceOfASeriesHasNoEarlierOneAsItsOriginal` | Now `TestNextReferenceOfASeriesIsNotRefused`. It lacks `INV-1`, `PAY-1` and `BILL-1 fee` after `1`, and `LOAN-8` with `-X`, `-x`, `Ж`, `paye mars` or `aluguel out`. They have [the form of a note](bugs/noted-reference-pays-twice.md), so they are refused if accounts and amount are equal | Weaker. They cannot pay unless such notes pay twice |
+| `TestReferencesWithNamesHaveFewOriginals` | A bound of 10 for one reference became a mean of 20, because every run of words is an original now. Beside the mean it again bounds one reference, by the number of those runs: 3, 3, 10 and 21 for the first four formats | Weaker for six words, and for a file's first rows, which also get the spellings of dates |
+| `TestGatewaySettlesEachUETROnce` | Its rejected message got a `MsgId` of its own. `TestGatewayAnswersOnlyAboutThePaymentThatIsNamed` now has a rejection under the payment's `MsgId` | Restored. Such a request must state the amount and the payee |

@@ -44,10 +44,12 @@ func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []s
 			texts = append(texts, digits)
 		}
 	}
+	// The patterns are slow, and these two values exclude most of them.
+	letterRunCount, isClock := countLetterRuns(text), strings.Contains(text, ":")
 	switch firstOther := strings.IndexFunc(text, isNotDigit); {
 	case firstOther < 0:
 		return appendSerialSpellings(appendExponentSpellings(appendGroupedNumbers(texts, text), text), text)
-	case len(text) > maxDateLength:
+	case len(text) > maxDateLength || (!isClock && letterRunCount > 1):
 		return texts
 	case firstOther > len(firstSpreadsheetYear):
 		return appendSerialSpellings(texts, text)
@@ -65,7 +67,22 @@ func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []s
 		}
 		return texts
 	}
-	texts = appendNamedDateSpellings(appendSerialSpellings(texts, text), text)
+	if isClock {
+		if parts := clockPattern.FindStringSubmatch(text); parts != nil {
+			texts = appendClockSpellings(texts, parts[1], parseDigits(parts[2]), parseDigits(parts[3]), parts[4], strings.ToUpper(parts[5]))
+		}
+		return texts
+	}
+	if letterRunCount > 0 {
+		texts = appendNamedDateSpellings(texts, text)
+		if parts := dayMonthPattern.FindStringSubmatch(text); parts != nil {
+			for month := 1; month <= 12; month++ {
+				texts = appendDaySpellings(texts, parseDigits(parts[1]), month, parts[3])
+			}
+		}
+		return texts
+	}
+	texts = appendSerialSpellings(texts, text)
 	// A number has different separators for its groups and its fraction.
 	if parts := groupedNumberPattern.FindStringSubmatch(text); parts != nil && (parts[2] == "" || !strings.Contains(parts[1], parts[2][:1])) {
 		digits := strings.Join(strings.FieldsFunc(parts[1], func(character rune) bool { return character != '-' && isNotDigit(character) }), "")
@@ -76,15 +93,20 @@ func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []s
 	if parts := zeroFractionPattern.FindStringSubmatch(text); parts != nil {
 		texts = append(texts, parts[1]+parts[2])
 	}
-	if parts := clockPattern.FindStringSubmatch(text); parts != nil {
-		texts = appendClockSpellings(texts, parts[1], parseDigits(parts[2]), parseDigits(parts[3]), parts[4], strings.ToUpper(parts[5]))
-	}
-	if parts := dayMonthPattern.FindStringSubmatch(text); parts != nil {
-		for month := 1; month <= 12; month++ {
-			texts = appendDaySpellings(texts, parseDigits(parts[1]), month, parts[3])
-		}
-	}
 	return appendDateSpellings(texts, text)
+}
+
+// countLetterRuns returns the number of maximal sequences of letters in text. A mark continues one.
+func countLetterRuns(text string) (count int) {
+	isInRun := false
+	for _, character := range text {
+		isLetter := unicode.IsLetter(character) || (isInRun && character > unicode.MaxLatin1 && unicode.IsMark(character))
+		if isLetter && !isInRun {
+			count++
+		}
+		isInRun = isLetter
+	}
+	return count
 }
 
 // appendNamedDateSpellings appends nothing unless text is a day and a known month, with an optional year.

@@ -1,6 +1,7 @@
 package lookalike
 
 import (
+	"hash/maphash"
 	"iter"
 	"slices"
 	"strings"
@@ -15,7 +16,10 @@ const maxSearchedBytes = 128
 
 // statusWords are notes even where nothing else separates them from a code or a counter, as in PAIDRENT or "RENT paid 2".
 var statusWords = strings.Fields(`paid done ok sent settled booked hold held skip void cancelled canceled old dup
+	retry resend resent rerun attempt
 	bezahlt erledigt payé pagado pagato betaald x`)
+
+var hashSeed = maphash.MakeSeed()
 
 // codeSeparators join the parts of a code.
 const codeSeparators = "-_/."
@@ -68,12 +72,16 @@ func (f *OriginalFinder) ListOriginals(reference string) []string {
 	if originals = f.appendUnconvertedTexts(originals, reference); len(originals) == 0 {
 		return nil
 	}
-	isListed := map[string]bool{Fold(reference): true}
+	// Hashes of the folded forms save an allocation for each original. The seed is random, so no input makes them collide.
+	var buffer [maxSearchedBytes]byte
+	hashes := append(make([]uint64, 0, maxSearchedBytes), maphash.Bytes(hashSeed, AppendFolded(buffer[:0], reference)))
 	return slices.DeleteFunc(originals, func(original string) bool {
-		folded := Fold(original)
-		isRepeated := isListed[folded]
-		isListed[folded] = true
-		return isRepeated
+		hash := maphash.Bytes(hashSeed, AppendFolded(buffer[:0], original))
+		if slices.Contains(hashes, hash) {
+			return true
+		}
+		hashes = append(hashes, hash)
+		return false
 	})
 }
 
@@ -119,7 +127,9 @@ func iterateUnmarkedTexts(text string) iter.Seq2[string, bool] {
 		return index > 0 && index < len(words) && (words[index-1].end == words[index].start || isCodeSeparator(text[words[index-1].end:words[index].start]))
 	}
 	return func(yield func(string, bool) bool) {
+		var prefixBuffer, suffixBuffer [maxKeptSymbols + 1]string
 		for first := range words {
+			prefixes := appendTrimmedTexts(prefixBuffer[:0], text[:words[first].start], trimLastSymbol, isJoined(first))
 			continuesNumber := isJoined(first) && sums[first].labelCount == sums[first-1].labelCount
 			for last := first; last < len(words); last++ {
 				start, end := words[first].start, words[last].end
@@ -129,8 +139,8 @@ func iterateUnmarkedTexts(text string) iter.Seq2[string, bool] {
 					continue
 				}
 				isMarker := added.statusCount > 0 || (added.wordCount <= 1 && !isJoined(first) && !isJoined(last+1))
-				for _, prefix := range listTrimmedTexts(text[:start], trimLastSymbol, isJoined(first)) {
-					for _, suffix := range listTrimmedTexts(text[end:], trimFirstSymbol, isJoined(last+1)) {
+				for _, prefix := range prefixes {
+					for _, suffix := range appendTrimmedTexts(suffixBuffer[:0], text[end:], trimFirstSymbol, isJoined(last+1)) {
 						if !yield(text[len(prefix):len(text)-len(suffix)], isMarker) {
 							return
 						}
@@ -152,12 +162,16 @@ func isStatusWord(text, word string) bool {
 	return text == word || (len(word) > 1 && strings.EqualFold(text, word))
 }
 
-// listTrimmedTexts returns text and, unless its only symbol is a separator, what remains of it after each of up to
-// maxKeptSymbols effective calls of trimSymbol.
-func listTrimmedTexts(text string, trimSymbol func(string) string, isJoined bool) []string {
-	texts := []string{text}
-	for trimmed := trimSymbol(text); !isJoined && trimmed != text && len(texts) <= maxKeptSymbols; text, trimmed = trimmed, trimSymbol(trimmed) {
-		texts = append(texts, trimmed)
+// appendTrimmedTexts appends to the empty texts text and, unless its only symbol is a separator, what remains of it after
+// each of up to maxKeptSymbols effective calls of trimSymbol. It keeps a space only with the symbol behind it, because folding drops spaces.
+func appendTrimmedTexts(texts []string, text string, trimSymbol func(string) string, isJoined bool) []string {
+	texts = append(texts, text)
+	for count := 0; count < maxKeptSymbols && !isJoined; count++ {
+		trimmed := trimSymbol(text)
+		if isSpace := strings.Count(trimmed, " ") < strings.Count(text, " "); trimmed != text && !isSpace {
+			texts = append(texts, trimmed)
+		}
+		text = trimmed
 	}
 	return texts
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
 func expectOriginal(t *testing.T, changed, original string, isExpected bool) {
@@ -74,6 +75,7 @@ func TestNextReferenceOfASeriesIsNotRefused(t *testing.T) {
 		{"INV-7", "INV-7/2", "INV-7 (2)", "INV-7 part 2", "INV-7 part 3", "INV-7-B", "INV-7-C", "INV-7C", "INV-7 II", "INV-7 March", "APR INV-7", "2027-05 INV-7"},
 		{"1", "1-2", "RENT-2027-01"},
 		{"LOAN-8", "LOAN-8-Б", "LOAN-8 febrero", "LOAN-8 februari", "LOAN-8 pago 2", "LOAN-8 set", "LOAN-8 二月", "LOAN-8 IV", "LOAN-8 V", "LOAN-8 IX", "LOAN-8 X"},
+		{"LOAN-9", "LOAN-9 set", "LOAN-9 out", "LOAN-9 XIX", "LOAN-9 XX", "LOAN-9 paye 2", "LOAN-9 paye 3"},
 		{"27.001", "27.001.1", "27.001,2"},
 		{"15 May", "15 June", "15-JUL", "August 15"},
 	}
@@ -131,6 +133,7 @@ func TestAnyWordsAroundAReferenceAreANote(t *testing.T) {
 	}
 	for changed, original := range map[string]string{
 		"1001-geprüft": "1001", "LOAN-9-secured": "LOAN-9", "INV-1-x": "INV-1", "INV-4 went out": "INV-4", "INV-1 paid 2": "INV-1", "INV-1 checked by desk 2": "INV-1", "geprüft von Anna 2027-03-15": "3-15",
+		"INV-8 XXX": "INV-8", "INV-8 out": "INV-8", "INV-8 retry 2": "INV-8",
 	} {
 		if !isRefused(changed, []string{original}) {
 			t.Errorf("%q is not refused after %q", changed, original)
@@ -139,6 +142,16 @@ func TestAnyWordsAroundAReferenceAreANote(t *testing.T) {
 	if !isRefused("geprüft INV-2", []string{"INV-2", "geprüft INV-1"}) {
 		t.Error("a counter in the original makes a note a series")
 	}
+}
+
+func TestNoteThatOnlyCountsIsRefused(t *testing.T) {
+	var violation error
+	for _, changed := range []string{"INV-1 (2)", "INV-1 10/01", "INV-1 Versuch 2"} {
+		if !isRefused(changed, []string{"INV-1"}) {
+			violation = fmt.Errorf("%q pays again after INV-1", changed)
+		}
+	}
+	knownissue.ExpectFailure(t, "counting-note-pays-twice", violation)
 }
 
 func TestGeneratedSeriesIsNeverRefused(t *testing.T) {
@@ -176,6 +189,11 @@ func TestReferencesWithNamesHaveFewOriginals(t *testing.T) {
 		finder, count := lookalike.NewOriginalFinder(slices.Values(references)), 0
 		for _, reference := range references {
 			count += len(finder.ListOriginals(reference))
+		}
+		// Once the budget for conversions is spent, only the runs of its words remain.
+		wordCount := len(strings.FieldsFunc(references[0], func(character rune) bool { return strings.ContainsRune(" -.", character) }))
+		if originals, maxCount := finder.ListOriginals(references[0]), wordCount*(wordCount+1)/2; len(originals) > maxCount {
+			t.Errorf("%q has %d originals, expected at most %d", references[0], len(originals), maxCount)
 		}
 		if count > maxMeanCount*rowCount {
 			t.Errorf("%d references such as %q have %d originals, expected at most %d each", rowCount, references[0], count, maxMeanCount)

@@ -17,7 +17,7 @@ const hanCounters = "〇一二三四五六七八九十百甲乙丙丁第年月�
 
 // counterSequences has the counters that are neither numbers, letters nor months, each in its order.
 var counterSequences = [][]string{
-	strings.Fields("I II III IV V VI VII VIII IX X XI XII XIII XIV XV XVI XVII XVIII XIX XX XXI XXII XXIII XXIV"),
+	strings.Fields("I II III IV V VI VII VIII IX X XI XII XIII XIV XV XVI XVII XVIII XIX XX XXI XXII XXIII XXIV XXV XXVI XXVII XXVIII XXIX XXX"),
 	strings.Fields("first second third fourth fifth sixth seventh eighth ninth tenth eleventh twelfth"),
 }
 
@@ -60,6 +60,9 @@ func isCounter(word string) bool {
 	}
 	if character, size := utf8.DecodeRuneInString(word); size == len(word) {
 		return character == 'I' || strings.ContainsRune("abабαβ", unicode.ToLower(character))
+	}
+	if strings.Trim(word, "X") == "" || strings.EqualFold(word, "out") { // These are markers too, so they count only after their predecessors.
+		return false
 	}
 	return strings.Trim(word, "IVX") == "" || findMonth(word) != 0 ||
 		slices.ContainsFunc(counterSequences[1], func(ordinal string) bool { return strings.EqualFold(word, ordinal) })

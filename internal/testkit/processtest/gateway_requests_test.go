@@ -87,6 +87,11 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	g.expectAnswer(path, formatWaitingPayment(1, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF"), "waiting for funds")
 	expectCancellation(1, otherPayee, "<TxCxlSts>ACCR<")
 
+	// A payment that settles at once has that record too.
+	g.expectAnswer(path, strings.Replace(formatWaitingPayment(3, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF"), "9000000", "5", 1), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+3), otherPayee)), "<TxSts>ACCC<")
+	expectCancellation(3, otherPayee, "<Prtry>settled<")
+
 	// A second message for another payee is rejected, by a gateway or as a file. Another gateway gets the requests.
 	devnettest.Run(t, 0, "account", "set-default", "301", "--firm", "firm02", "--devnet", cluster.Directory)
 	formatMessageID := func(id string) string {
@@ -103,8 +108,17 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 			expectCancellation(index, elements, "other_payment", "rejected")
 		}
 		g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+index), formatMessageID("MSG-2"))), "<TxSts>PDNG<", "rejected")
+		request := formatCancellation(formatOriginal(getUETR(paymentCount+index), amount+strings.Replace(assignee, "BBBBUS33", "CCCCDEFF", 1)))
+		g.expectAnswer(path, strings.Replace(request, "</Assgnmt>", assignee+"</Assgnmt>", 1), "other_payment")
 		expectCancellation(index, firstPayment, "<TxCxlSts>ACCR<")
 	}
+
+	// A rejected message can have the MsgId of the payment.
+	g.expectAnswer(path, formatWaitingPayment(4), "waiting for funds")
+	g.expectAnswer(path, strings.Replace(formatWaitingPayment(4), "9000000", "9000001", 1), "<TxSts>RJCT<", "AM05", "already used")
+	expectCancellation(4, formatMessageID("MSG-1"), "other_payment", "rejected")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+4), formatMessageID("MSG-1")+amount+payee)), "waiting for funds")
+	expectCancellation(4, formatMessageID("MSG-1")+amount+assignee, "<TxCxlSts>ACCR<")
 
 	unnamedReturn := strings.NewReplacer("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "", "</PmtId>", "",
 		"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(sample)

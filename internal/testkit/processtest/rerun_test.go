@@ -92,6 +92,22 @@ func TestChangedReferenceOfAPostIsRefused(t *testing.T) {
 	postTrade(0, "firm00", "firm01", "S-1", "3-15", "")
 	postTrade(3, "firm00", "firm01", "S-2", "3-16", "")
 	expectBalance(t, c.Directory, "201", "1000020.00")
+
+	c.submitRows(0, "", "101,201,7,USD,Inv-7")
+	expectText(t, c.runOnline(2, "instruction post 101:201:7:USD --firm firm00 --deadline 1h --reference INV-7-paid"), `has made of "INV-7"`)
+}
+
+func TestArchiveOutageStopsOnlyAPaymentWithTheTermsOfItsOriginal(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.submitRows(0, "", "101,102,1,USD,1001")
+	c.waitForMetricAbove("zuvaro_pruned_height", int(c.readMetric(0, "zuvaro_height")))
+	requireNoError(t, os.Rename(archiveDirectory, archiveDirectory+".volume"))
+	c.submitRows(0, "", "101,102,77,USD,INV-1001")
+	c.runOnline(0, "instruction post 101:102:78:USD --follow --firm firm00 --deadline 1h --reference POST-1001")
+	_, _ = devnettest.NewCommand(t, "transfer", "submit", "--timeout", "2s", "--devnet", c.Directory,
+		writeTemporaryFile(t, "noted.csv", "debit_account,credit_account,amount,asset,reference\n101,102,1,USD,1001 paid\n\n")).CombinedOutput() // It is refused or not sent.
+	expectBalance(t, c.Directory, "101", "999844.00")
 }
 
 func TestChangedReturnIDOfAMessageFileIsRefused(t *testing.T) {

@@ -68,6 +68,7 @@ type gateway struct {
 	readFeed  func(context.Context, client.FeedRequest) (*client.FeedPage, error)
 	keyProbe  keyProbe
 	directory directoryCache
+	records   recordQueue
 	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
 }

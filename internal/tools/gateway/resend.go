@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -26,14 +27,33 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	if err != nil {
 		return nil, err
 	}
+	directory := &g.directory.latest.Load().Directory // prepareTransfers has fetched it.
+	results := g.executeMessage(ctx, message, directory, transfers)
+	for index := range results {
+		if results[index].Status == client.StatusUnknown {
+			g.queueRecords(message.ListUnansweredRecords(index, &transfers[index]))
+		}
+	}
+	return results, nil
+}
+
+// executeMessage settles the transfers of message, between the records that precede and follow them.
+func (g *gateway) executeMessage(ctx context.Context, message *iso20022.Message, directory *iso20022.Directory, transfers []types.Transfer) []client.Result {
+	signer, _ := g.Client.GetSigner(g.Firm)
+	var records []string
+	for index := range transfers {
+		records = append(records, message.ListCreditorRecords(index, directory, signer.Firm, &transfers[index])...)
+	}
+	if err := iso20022.StoreRecords(ctx, g.Client, g.Firm, records); err != nil {
+		return slices.Repeat([]client.Result{{Status: client.StatusUnknown, Err: fmt.Errorf("not sent: record the creditors: %w", err)}}, len(transfers))
+	}
 	results := g.settleTransfers(ctx, transfers, true)
 	g.resolveConflicts(ctx, transfers, results)
 	for index := range results {
 		results[index] = iso20022.CheckReturnIdentity(&transfers[index], results[index])
 	}
-	// prepareTransfers has fetched a directory. Each result has its own error.
-	_ = message.WriteRecords(ctx, g.Client, &g.directory.latest.Load().Directory, results)
-	return results, nil
+	_ = message.WriteConflictRecords(ctx, g.Client, directory, results) // Each result has its own error.
+	return results
 }
 
 // restoreTransfers is prepareTransfers, with the earlier accounts for each transaction that was executed.

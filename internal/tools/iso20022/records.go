@@ -11,14 +11,19 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // A record is a used reference that states a fact about a UETR which its payment's outcome lacks. Every copy of the gateway
-// and later releases look it up, so these names and getRecordReference must never change.
+// and later releases look it up, so these names and the references that are derived from them must never change.
 const (
 	// conflictRecord says that a transaction was rejected because its UETR has other terms. Its value is that MsgId, or empty for any.
 	conflictRecord = "uetr-conflict"
-	// creditorRecord says that a waiting payment has the agent in its value as a creditor behind the payee.
+	// unansweredRecord says that a transaction had no known result, so it may have been in conflict. Its value is as in conflictRecord.
+	unansweredRecord = "uetr-unanswered"
+	// termsRecord has the terms of that transaction.
+	termsRecord = "uetr-terms"
+	// creditorRecord says that a transaction with some terms has the agent in its value as a creditor behind the payee.
 	creditorRecord = "uetr-creditor"
 )
 
@@ -27,52 +32,73 @@ func (t *Transaction) getRecordReference(kind, value string) string {
 	return fmt.Sprintf("%s/%x", kind, digest[:16])
 }
 
-// getConflictReference returns the record that is used if the request t may be about a rejected transaction.
-func (t *Transaction) getConflictReference() string {
+// getTermsReference is getRecordReference for a fact that holds only for the accounts and the amount of transfer.
+func (t *Transaction) getTermsReference(kind, value string, transfer *types.Transfer) string {
+	return t.getRecordReference(kind, fmt.Sprintf("%s\x00%d/%d/%d", value, transfer.Debit, transfer.Credit, transfer.Amount))
+}
+
+// getStatedMessageID returns the MsgId that the request t names, or the empty string.
+func (t *Transaction) getStatedMessageID() string {
 	if slices.Contains([]string{notProvided, "NONREF"}, strings.ToUpper(t.originalID)) {
-		return t.getRecordReference(conflictRecord, "")
+		return ""
 	}
-	return t.getRecordReference(conflictRecord, t.originalID)
+	return t.originalID
 }
 
-// listRecords returns what a later request needs to tell t from another transaction with its UETR, and the firm of that UETR.
-func (t *Transaction) listRecords(directory *Directory, result *client.Result) (references []string, firm string) {
-	used := result.GetOutcome()
-	if conflict, isConflict := errors.AsType[*client.ConflictError](result.Err); isConflict && conflict.First.HasReceipt() {
-		used, references = conflict.First.GetOutcome(), []string{t.getRecordReference(conflictRecord, ""), t.getRecordReference(conflictRecord, t.originalID)}
-	} else if result.IsOpen() && used.Action == nil {
-		for _, creditor := range directory.listOtherAgents(t.creditors, used) {
-			references = append(references, t.getRecordReference(creditorRecord, creditor))
+// StoreRecords returns once the firm has used each of references, or with the first failure.
+func StoreRecords(ctx context.Context, c *client.Client, firm string, references []string) error {
+	signer, _ := c.GetSigner(firm) // ExecuteActions reports a missing key.
+	var requests []client.ActionRequest
+	for _, reference := range slices.Compact(slices.Sorted(slices.Values(references))) {
+		// The cancellation of a reference that is no instruction changes nothing, and needs no other role than a payment.
+		requests = append(requests, client.ActionRequest{Reference: reference, Action: &action.CancelInstruction{Firm: signer.Firm, Reference: reference}})
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	records, err := c.ExecuteActions(ctx, firm, requests)
+	for index := 0; index < len(records) && err == nil; index++ {
+		if !records[index].HasReceipt() {
+			err = cmp.Or(records[index].Err, client.ErrTimeout)
 		}
 	}
-	if len(references) == 0 {
-		return nil, ""
-	}
-	return references, directory.Firms[used.Firm].Name
+	return err
 }
 
-// WriteRecords takes the results of the payment message m, and stores their records on the ledger. It replaces each rejection
-// whose record is missing by StatusUnknown, and returns the cause of one. A missing creditorRecord only makes a request uncertain.
-func (m *Message) WriteRecords(ctx context.Context, c *client.Client, directory *Directory, results []client.Result) (firstErr error) {
-	requestsByFirm, indexesByFirm := map[string][]client.ActionRequest{}, map[string][]int{}
+// ListCreditorRecords returns the records that must be stored before the firm submits transfer for the transaction at index.
+// Then no payment lacks them, whenever its sender fails.
+func (m *Message) ListCreditorRecords(index int, directory *Directory, firm types.FirmID, transfer *types.Transfer) (references []string) {
+	t := &m.Transactions[index]
+	for _, creditor := range directory.listOtherAgents(t.creditors, &types.Outcome{Firm: firm, Transfer: *transfer}) {
+		references = append(references, t.getTermsReference(creditorRecord, creditor, transfer))
+	}
+	return references
+}
+
+// ListUnansweredRecords returns the records that tell a later request what the transaction at index, whose result is unknown, would have paid.
+func (m *Message) ListUnansweredRecords(index int, transfer *types.Transfer) (references []string) {
+	t := &m.Transactions[index]
+	for _, id := range []string{"", t.originalID} {
+		references = append(references, t.getTermsReference(termsRecord, id, transfer), t.getRecordReference(unansweredRecord, id))
+	}
+	return references
+}
+
+// WriteConflictRecords takes the results of the payment message m, and stores their rejections on the ledger. It replaces
+// each rejection whose record may be missing by StatusUnknown, and returns the cause of one.
+func (m *Message) WriteConflictRecords(ctx context.Context, c *client.Client, directory *Directory, results []client.Result) (firstErr error) {
+	referencesByFirm, indexesByFirm := map[string][]string{}, map[string][]int{}
 	for index := range results {
-		references, firm := m.Transactions[index].listRecords(directory, &results[index])
-		for _, reference := range references {
-			// The cancellation of a reference that is no instruction changes nothing, and needs no other role than a payment.
-			signer, _ := c.GetSigner(firm) // ExecuteActions reports a missing key.
-			request := client.ActionRequest{Reference: reference, Action: &action.CancelInstruction{Firm: signer.Firm, Reference: reference}}
-			requestsByFirm[firm], indexesByFirm[firm] = append(requestsByFirm[firm], request), append(indexesByFirm[firm], index)
+		if conflict, isConflict := errors.AsType[*client.ConflictError](results[index].Err); isConflict && conflict.First.HasReceipt() {
+			t, firm := &m.Transactions[index], directory.Firms[conflict.First.GetOutcome().Firm].Name
+			referencesByFirm[firm] = append(referencesByFirm[firm], t.getRecordReference(conflictRecord, ""), t.getRecordReference(conflictRecord, t.originalID))
+			indexesByFirm[firm] = append(indexesByFirm[firm], index)
 		}
 	}
-	for firm, requests := range requestsByFirm {
-		records, err := c.ExecuteActions(ctx, firm, requests)
-		for offset, index := range indexesByFirm[firm] {
-			if results[index].Status == client.StatusRefused && (err != nil || !records[offset].HasReceipt()) {
-				cause := err
-				if err == nil {
-					cause = records[offset].Err
-				}
-				cause = fmt.Errorf("record that the UETR of line %d has another payment: %w", m.Transactions[index].Line, cause)
+	for firm, references := range referencesByFirm {
+		if err := StoreRecords(ctx, c, firm, references); err != nil {
+			for _, index := range indexesByFirm[firm] {
+				cause := fmt.Errorf("record that the UETR of line %d has another payment: %w", m.Transactions[index].Line, err)
 				results[index], firstErr = client.Result{Status: client.StatusUnknown, Err: cause}, cmp.Or(firstErr, cause)
 			}
 		}

@@ -9,18 +9,18 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// recordCheck is a condition on a record, under which the transaction at index of a request means the payment that has its UETR.
+// recordCheck is a condition on records, under which the transaction at index of a request means the payment that has its UETR.
 type recordCheck struct {
-	index      int
-	reference  string
-	isExpected bool
-	// refusal applies if the condition does not hold.
-	refusal error
+	index int
+	// refusal applies if the record trigger is used and the record exemption is not. An empty trigger counts as used, and an empty exemption does not.
+	trigger, exemption string
+	refusal            error
 }
 
 // FindPayments returns the result of the firm's payment that each transaction of the request m describes. That is a
 // refusal if the transaction describes another payment than the one that has its UETR, or if it may.
-func (m *Message) FindPayments(ctx context.Context, c *client.Client, firm string, directory *Directory) []client.Result {
+// isQueued reports whether a record is yet to be stored.
+func (m *Message) FindPayments(ctx context.Context, c *client.Client, firm string, directory *Directory, isQueued func(string) bool) []client.Result {
 	references := make([]string, len(m.Transactions))
 	for index := range references {
 		references[index] = m.Transactions[index].Reference
@@ -38,17 +38,26 @@ func (m *Message) FindPayments(ctx context.Context, c *client.Client, firm strin
 			}
 		}
 	}
-	queries := make([]types.Transfer, len(checks))
-	for offset, check := range checks {
-		queries[offset].Reference = check.reference
+	var queries []types.Transfer
+	isRecorded := map[string]bool{}
+	for _, check := range checks {
+		for _, reference := range []string{check.trigger, check.exemption} {
+			// A record leaves the queue after it is stored, so the queue is read first.
+			if isRecorded[reference] = reference != "" && isQueued(reference); reference != "" {
+				queries = append(queries, types.Transfer{Reference: reference})
+			}
+		}
 	}
-	isRecorded, err := c.CheckUses(ctx, firm, queries)
-	for offset, check := range checks {
+	isUsed, err := c.CheckUses(ctx, firm, queries)
+	for offset := range isUsed {
+		isRecorded[queries[offset].Reference] = isRecorded[queries[offset].Reference] || isUsed[offset]
+	}
+	for _, check := range checks {
 		switch {
 		case !payments[check.index].HasReceipt():
 		case err != nil:
 			payments[check.index] = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("look up other messages with the UETR: %w", err)}
-		case isRecorded[offset] != check.isExpected:
+		case (check.trigger == "" || isRecorded[check.trigger]) && !isRecorded[check.exemption]:
 			refusePayment(check.index, check.refusal)
 		}
 	}
@@ -61,7 +70,10 @@ func (m *Message) compareTransaction(index int, used *types.Outcome, directory *
 	if err := t.compareRequest(&used.Transfer, m.Purpose); err != nil {
 		return nil, err
 	}
-	assignees := append(slices.Clone(t.assignees), m.assigneeName)
+	assignees := t.assignees
+	if len(assignees) == 0 { // The header has only the default.
+		assignees = []string{m.assigneeName}
+	}
 	if others := directory.listOtherAgents(assignees, used); len(others) > 0 {
 		return nil, fmt.Errorf("%w: the request is addressed to %s, but the UETR was used to pay account %d", errUncertainIdentity, others[0], used.Transfer.Credit)
 	}
@@ -71,13 +83,16 @@ func (m *Message) compareTransaction(index int, used *types.Outcome, directory *
 	// A transaction is rejected only for another payee or amount.
 	if !namesPayee || t.amount == "" {
 		refusal := fmt.Errorf("%w: the request can mean a message that was rejected because its UETR was used; %s", errUncertainIdentity, remedy)
-		checks = append(checks, recordCheck{index, t.getConflictReference(), false, refusal})
+		unanswered := fmt.Errorf("%w: the request can mean a message with other accounts or another amount, which had no result; %s", errUncertainIdentity, remedy)
+		id := t.getStatedMessageID()
+		checks = append(checks, recordCheck{index, t.getRecordReference(conflictRecord, id), "", refusal},
+			recordCheck{index, t.getRecordReference(unansweredRecord, id), t.getTermsReference(termsRecord, id, &used.Transfer), unanswered})
 	}
 	// The cancellation of a return may repeat the creditor of the payment that was returned.
 	if _, isReturn := findUETR(t.Reference); !namesPayee && (!isReturn || m.Purpose == StatusPurpose) {
 		for _, creditor := range directory.listOtherAgents(t.creditors, used) {
 			refusal := fmt.Errorf("%w: the request names the creditor %s, which the UETR is not known to pay; %s", errUncertainIdentity, creditor, remedy)
-			checks = append(checks, recordCheck{index, t.getRecordReference(creditorRecord, creditor), true, refusal})
+			checks = append(checks, recordCheck{index, "", t.getTermsReference(creditorRecord, creditor, &used.Transfer), refusal})
 		}
 	}
 	return checks, nil

@@ -1,6 +1,8 @@
 package payment
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -16,6 +18,28 @@ func (s *Settlement) checkIdentity(index int, result client.Result) client.Resul
 	}
 	s.messageResults[index] = iso20022.CheckReturnIdentity(&s.File.Rows[index].Transfer, result)
 	return s.messageResults[index]
+}
+
+// writeCreditorRecords precedes the submission of a message. After a failure, none of its rows is sent.
+func (f *File) writeCreditorRecords(ctx context.Context, c *client.Client) {
+	if f.message == nil {
+		return
+	}
+	recordsByFirm := map[string][]string{}
+	for index := range f.Rows {
+		firm := f.getSigner(f.Rows[index].Debit)
+		signer, _ := c.GetSigner(firm) // StoreRecords reports a missing key.
+		recordsByFirm[firm] = append(recordsByFirm[firm], f.message.ListCreditorRecords(index, f.directory, signer.Firm, &f.Rows[index].Transfer)...)
+	}
+	for firm, records := range recordsByFirm {
+		if err := iso20022.StoreRecords(ctx, c, firm, records); err != nil {
+			f.lookupErrors = map[string]error{}
+			for index := range f.Rows {
+				f.lookupErrors[f.Rows[index].Reference] = fmt.Errorf("record the creditors: %w", err)
+			}
+			return
+		}
+	}
 }
 
 // ReadMessageFile is ReadFile for one ISO 20022 message. Of options it uses the assets.

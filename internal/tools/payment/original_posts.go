@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -25,7 +26,8 @@ type postName struct {
 type post struct {
 	names []postName
 	// rows are sorted. A position of a cycle has only one account.
-	rows []action.GroupRow
+	rows    []action.GroupRow
+	isCycle bool
 }
 
 // newPost returns a post without names if request is another action.
@@ -39,6 +41,7 @@ func newPost(request client.ActionRequest) post {
 			p.names = append(p.names, postName{"trade_id", types.GetTradeReference(value.Counterparty, ""), value.TradeID})
 		}
 	case *action.PostCycle:
+		p.isCycle = true
 		for _, position := range value.ListTransfers(request.Reference) {
 			p.rows = append(p.rows, newGroupRow(&position))
 		}
@@ -139,21 +142,58 @@ func CheckOriginalPosts(ctx context.Context, c *client.Client, firm string, requ
 	return refusals, nil
 }
 
+// findEarlierUses returns one of originals for each use that can have the legs of its post: another post, or a row that equals a leg.
+func (p *postCheck) findEarlierUses(ctx context.Context, originals []postOriginal) (used []postOriginal, _ error) {
+	var queries []types.Transfer
+	var offsets []int
+	for offset, original := range originals {
+		reference := original.name.prefix + original.text
+		queries, offsets = append(queries, types.Transfer{Reference: reference}), append(offsets, offset)
+		for _, row := range p.posts[original.index].rows {
+			if original.name.prefix == "" && !p.posts[original.index].isCycle {
+				queries, offsets = append(queries, types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset, Reference: reference}), append(offsets, offset)
+			}
+		}
+	}
+	uses, err := findRelatedUses(ctx, p.client, p.firm, queries, func(index int) []types.Transfer {
+		if originals[offsets[index]].name.prefix != "" {
+			return nil // Only a trade has such a reference.
+		}
+		return queries[index : index+1]
+	})
+	if err != nil {
+		return nil, err
+	}
+	indexes, isFound := slices.Sorted(maps.Keys(uses)), make([]bool, len(originals))
+	results := make([]client.Result, len(indexes))
+	for resultIndex, index := range indexes {
+		results[resultIndex] = uses[index]
+	}
+	if err := p.client.FindEnds(ctx, results); err != nil {
+		return nil, err
+	}
+	for resultIndex, index := range indexes {
+		if original := originals[offsets[index]]; results[resultIndex].Status != "" {
+			original.earlier, isFound[offsets[index]] = results[resultIndex], true
+			used = append(used, original)
+		}
+	}
+	for offset, original := range originals {
+		if !isFound[offset] && p.findOnPredecessor(&original) {
+			used = append(used, original)
+		}
+	}
+	return used, nil
+}
+
 // selectUsedOriginals keeps those of originals that are used, unless their post is a repeat or continues a series.
 func (p *postCheck) selectUsedOriginals(ctx context.Context, originals []postOriginal) (selected []postOriginal, _ error) {
-	queries := make([]types.Transfer, len(originals))
-	for offset, original := range originals {
-		queries[offset].Reference = original.name.prefix + original.text
-	}
-	uses, err := p.client.FindFirstUses(ctx, p.firm, queries)
-	if err = cmp.Or(err, p.client.FindEnds(ctx, uses)); err != nil {
+	originals, err := p.findEarlierUses(ctx, originals)
+	if err != nil {
 		return nil, err
 	}
 	var exemptions [][]types.Transfer
-	for offset, original := range originals {
-		if original.earlier = uses[offset]; original.earlier.Status == "" && !p.findOnPredecessor(&original) {
-			continue
-		}
+	for _, original := range originals {
 		var references []string
 		for _, predecessor := range lookalike.ListPredecessors(original.name.text, original.text) {
 			references = append(references, original.name.prefix+predecessor)

@@ -127,6 +127,44 @@ func findAnyUses(ctx context.Context, c *client.Client, firm string, queryLists 
 	return isUsed, err
 }
 
+// findRelatedUses is FindFirstUses, by index of queries. It omits a use that has the terms of none of listTerms(index), unless that is empty.
+// The index decides that, so an unrelated payment needs no receipt, which a node may have only in its archive.
+func findRelatedUses(ctx context.Context, c *client.Client, firm string, queries []types.Transfer, listTerms func(index int) []types.Transfer) (map[int]client.Result, error) {
+	isUsed, err := c.CheckUses(ctx, firm, queries)
+	if err != nil {
+		return nil, err
+	}
+	var usedIndexes []int
+	var probeLists [][]types.Transfer
+	for index := range queries {
+		if isUsed[index] {
+			var probes []types.Transfer
+			for _, terms := range listTerms(index) {
+				// The same spelling answers a query whatever its terms, and another spelling only with equal terms.
+				probes = append(probes, listQueries(terms, []string{queries[index].Reference + " "})...)
+			}
+			usedIndexes, probeLists = append(usedIndexes, index), append(probeLists, probes)
+		}
+	}
+	isRelated, err := findAnyUses(ctx, c, firm, probeLists)
+	if err != nil {
+		return nil, err
+	}
+	var relatedIndexes []int
+	var relatedQueries []types.Transfer
+	for offset, index := range usedIndexes {
+		if isRelated[offset] || len(probeLists[offset]) == 0 {
+			relatedIndexes, relatedQueries = append(relatedIndexes, index), append(relatedQueries, queries[index])
+		}
+	}
+	results, err := c.FindFirstUses(ctx, firm, relatedQueries)
+	uses := make(map[int]client.Result, len(results))
+	for offset, result := range results {
+		uses[relatedIndexes[offset]] = result
+	}
+	return uses, err
+}
+
 // findPredecessorPayment returns what may be the payment of row under the reference original on an earlier chain, unless the file lists that too.
 func (h *historyCheck) findPredecessorPayment(firm string, row *tablefile.TransferRow, original string) *client.PredecessorPayment {
 	transfer := row.Transfer
@@ -149,7 +187,12 @@ func (h *historyCheck) isListed(row *tablefile.TransferRow, reference string) bo
 // checkQueries refuses the row of each of candidates whose query finds the same payment, which has settled or still may,
 // unless the row is a repeat or continues a series. After a failure, a new reference is the way to try again.
 func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) error {
-	uses, err := h.client.FindFirstUses(ctx, firm, queries)
+	uses, err := findRelatedUses(ctx, h.client, firm, queries, func(index int) []types.Transfer {
+		if h.file.message != nil {
+			return nil // Its accounts may have changed.
+		}
+		return []types.Transfer{queries[index], candidates[index].row.Transfer, {}} // The last stands for a post.
+	})
 	if err != nil {
 		return err
 	}
@@ -169,11 +212,12 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 	}
 	for index, candidate := range candidates {
 		// A file that has both payments lists two, of which a crash may have left one unsent.
-		switch first := uses[index].GetOutcome(); {
-		case uses[index].Err != nil,
+		use := uses[index]
+		switch first := use.GetOutcome(); {
+		case use.Err != nil,
 			first != nil && first.Action != nil && !h.isListed(candidate.row, first.GetReference()),
 			first != nil && new(h.file.newPayment(candidate.row)).Matches(first, nil) && !h.listPayments()[getPaymentKey(&first.Transfer)]:
-			addSuspect(candidate, uses[index])
+			addSuspect(candidate, use)
 		}
 		if earlier := h.findPredecessorPayment(firm, candidate.row, queries[index].Reference); earlier != nil {
 			addSuspect(suspectRow{candidate.row, candidate.original, earlier}, client.Result{Status: client.StatusSettled, Height: earlier.Height, Index: earlier.Index})

@@ -1,0 +1,92 @@
+package processtest
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const gatewayMessagesPath = "/v1/messages"
+
+// startMessageChain returns a chain on which three firms have BICs, and the sample message, which pays the second.
+func startMessageChain(t *testing.T) (c *consortium, sample string) {
+	t.Parallel()
+	options := devnettest.NewInitOptions(t, 4)
+	options.BICs, options.DefaultAccounts = map[string]string{"firm00": "AAAAGB2LXXX", "firm01": "BBBBUS33XXX", "firm02": "CCCCDEFFXXX"}, []types.AccountID{101, 201, 301}
+	content, err := os.ReadFile(gatewaySamplePath)
+	requireNoError(t, err)
+	return &consortium{Devnet: devnettest.Start(t, options), t: t}, string(content)
+}
+
+// waitForAnswer repeats a request until its answer has part.
+func (g *gatewayProcess) waitForAnswer(body, part string) {
+	g.t.Helper()
+	waitUntil(g.t, "the gateway answers with "+part, func() bool {
+		answer, _ := g.sendRequest(gatewayMessagesPath, body)
+		return strings.Contains(answer, part)
+	})
+}
+
+func TestRequestForAMessageThatTimedOutGetsNoOtherPayment(t *testing.T) {
+	c, sample := startMessageChain(t)
+	flags := []string{"--devnet", c.Directory, "--firm", "firm00", "--timeout", "2s"}
+	surviving, killed := startConfiguredGateway(t, flags...), startConfiguredGateway(t, flags...)
+	formatRequest := func(id string) string {
+		return formatStatusRequest(formatOriginal(gatewaySampleUETR,
+			"<OrgnlGrpInf><OrgnlMsgId>"+id+"</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"))
+	}
+	surviving.waitForAnswer(sample, "<TxSts>ACCC<")
+	killed.waitForAnswer(sample, "<TxSts>ACCC<")
+
+	c.stopNodes("v002", "v003")
+	surviving.expectAnswer(gatewayMessagesPath, strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF").Replace(sample), "<TxSts>PDNG<")
+	surviving.expectAnswer(gatewayMessagesPath, strings.Replace(sample, "MSG-1", "REPEAT", 1), "<TxSts>PDNG<")
+	killed.expectAnswer(gatewayMessagesPath, strings.NewReplacer("MSG-1", "LOST", "BBBBUS33", "CCCCDEFF").Replace(sample), "<TxSts>PDNG<")
+	killed.killProcess()
+	requireNoError(t, c.Start(t.Context(), "v002", "v003"))
+
+	surviving.waitForAnswer(formatRequest("MSG-1"), "<TxSts>ACCC<")
+	if answer := surviving.expectAnswer(gatewayMessagesPath, formatRequest("OTHER")); strings.Contains(answer, "<TxSts>ACCC<") {
+		t.Errorf("the message for another payee has the status of the payment: %s", answer)
+	}
+	restarted := startGateway(t, c.Directory, "firm00")
+	restarted.waitForAnswer(formatRequest("OTHER"), "which had no result")
+	restarted.waitForAnswer(formatRequest("REPEAT"), "<TxSts>ACCC<")
+
+	var violation error
+	if strings.Contains(restarted.expectAnswer(gatewayMessagesPath, formatRequest("LOST")), "<TxSts>ACCC<") {
+		violation = errors.New("the message for another payee, whose gateway was killed, has the status of the payment")
+	}
+	knownissue.ExpectFailure(t, "unrecorded-message-gets-other-status", violation)
+}
+
+// No failure of the sender can then leave a payment without its record.
+func TestCreditorIsRecordedBeforeItsPayment(t *testing.T) {
+	c, sample := startMessageChain(t)
+	g, sample := startGateway(t, c.Directory, "firm00"), strings.Replace(sample, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF", 1)
+	findHeight := func(reference string) (height int) {
+		position := regexp.MustCompile(`"position":"(\d+)`).FindStringSubmatch(g.expectAnswer("/v1/payments?reference="+reference, "", "position"))
+		if position == nil {
+			t.FailNow()
+		}
+		_, _ = fmt.Sscan(position[1], &height) // The pattern matches only digits.
+		return height
+	}
+	fileUETR := gatewaySampleUETR[:24] + "000000000001"
+	g.expectAnswer(gatewayMessagesPath, sample, "<TxSts>ACCC<")
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "message.xml", strings.Replace(sample, gatewaySampleUETR, fileUETR, 1)))
+	for _, uetr := range []string{gatewaySampleUETR, fileUETR} {
+		digest := sha256.Sum256([]byte(uetr + "\x00CCCCDEFFXXX\x00101/201/125000"))
+		if recordHeight, paymentHeight := findHeight(fmt.Sprintf("uetr-creditor/%x", digest[:16])), findHeight(uetr); recordHeight >= paymentHeight {
+			t.Errorf("the record of %s has height %d, expected one below the payment's %d", uetr, recordHeight, paymentHeight)
+		}
+	}
+}
