@@ -82,7 +82,11 @@ func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []s
 		}
 		return texts
 	}
-	texts = appendSerialSpellings(texts, text)
+	return appendNumberSpellings(appendSerialSpellings(texts, text), text)
+}
+
+// appendNumberSpellings appends the originals of a formatted number, or of a date in digits.
+func appendNumberSpellings(texts []string, text string) []string {
 	// A number has different separators for its groups and its fraction.
 	if parts := groupedNumberPattern.FindStringSubmatch(text); parts != nil && (parts[2] == "" || !strings.Contains(parts[1], parts[2][:1])) {
 		digits := strings.Join(strings.FieldsFunc(parts[1], func(character rune) bool { return character != '-' && isNotDigit(character) }), "")

@@ -48,7 +48,8 @@ func TestRequestForAMessageThatTimedOutGetsNoOtherPayment(t *testing.T) {
 
 	c.stopNodes("v002", "v003")
 	surviving.expectAnswer(gatewayMessagesPath, strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF").Replace(sample), "<TxSts>PDNG<")
-	surviving.expectAnswer(gatewayMessagesPath, strings.Replace(sample, "MSG-1", "REPEAT", 1), "<TxSts>PDNG<")
+	delayed := strings.NewReplacer(gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000001")
+	surviving.expectAnswer(gatewayMessagesPath, delayed.Replace(sample), "<TxSts>PDNG<")
 	killed.expectAnswer(gatewayMessagesPath, strings.NewReplacer("MSG-1", "LOST", "BBBBUS33", "CCCCDEFF").Replace(sample), "<TxSts>PDNG<")
 	killed.killProcess()
 	requireNoError(t, c.Start(t.Context(), "v002", "v003"))
@@ -59,7 +60,9 @@ func TestRequestForAMessageThatTimedOutGetsNoOtherPayment(t *testing.T) {
 	}
 	restarted := startGateway(t, c.Directory, "firm00")
 	restarted.waitForAnswer(formatRequest("OTHER"), "which had no result")
-	restarted.waitForAnswer(formatRequest("REPEAT"), "<TxSts>ACCC<")
+	// A message that has paid after its timeout has its status.
+	surviving.waitForAnswer(delayed.Replace(sample), "<TxSts>ACCC<")
+	surviving.waitForAnswer(delayed.Replace(formatRequest("MSG-1")), "<TxSts>ACCC<")
 
 	var violation error
 	if strings.Contains(restarted.expectAnswer(gatewayMessagesPath, formatRequest("LOST")), "<TxSts>ACCC<") {
