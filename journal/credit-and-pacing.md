@@ -58,6 +58,16 @@ The simulator had never shown this, because its slow setups had several machines
 The second row is the fastest and cannot ship: two roots of one tree that do not read would slow every entry node for ever. The third is safe, but the writer takes a message out of its queue before the kernel accepts it, so few real links
 looked busy. The queue time now includes the age of the kernel's unsent bytes, less three round trips for a slow start. It is 0 while the kernel has none: on the cluster, starved processes had claimed slow uplinks.
 
+Later single runs of `links/all5`, against a capacity of 8,573; their rows timed out after 12 or 20 s:
+
+| Change | Without | With |
+|---|---|---|
+| The SDK keeps an overloaded firm at own nodes that lag by under 2.5 s. It ships with 1 s | 120%; 5.06 s | 156%; 4.39 s |
+| A socket keeps its measured wait when the mark moves | 156%; 2.92 s | 171%; 2.56 s |
+| **Not kept:** polling a busy uplink without waiting bundles | 171%; 2.56 s | 128%; 3.24 s |
+
+The longer lead also applies while the proposer's own uplink is slow. Five seeds of *entry* then lost 2 rounds instead of 7, at the same goodput.
+
 ## Entry nodes that ignore their credit
 
 A root already enforces a bound: it relays three block budgets of uncommitted work, in shares by firm. What hurt was that it then pulled the bundles which it held back, once a slice named them.
@@ -84,6 +94,37 @@ it has not executed a cut of 200 ms ago. The quiet firm's p99, from the first se
 With 30% dropping what they should relay, 32 simulated validators between continents had a p99 above 1.5 s in 14 of 80 seeds with 0.5.0, and now in 23. **Wrong guess:** the repair budget. With an unlimited one it is 22.
 After a warm-up of 12 s it is 2 and 7 of 48. Six of those seven had one height of 1.5 to 2.0 s, each with a faulty proposer: the simulated fault also drops its own pulls, so it enters its height late. A faulty proposer can always do that.
 With censors, 16 seeds had 2.14 to 3.36 s with 0.5.0, and now 2.14 to 3.48 s.
+
+Real scenarios ran side by side, with 24 validators on three cores each at 2,500 a second, before the cluster's changes to the data path. All passed the model check. They show no regression, but they are few.
+
+| p99, s | 0.5.0 | Now |
+|---|---|---|
+| `mixed-attacks`, seeds 1 to 3 | 2.80; 2.25; 1.71 | 3.67; 2.20; 1.65 |
+| `transfer-censorship`, seed 1 | 2.08 | 2.05 |
+
+## Results
+
+The [real outage](outage-recovery.md) at 6,000 a second had 9,320 from 3 to 23 s after the return, and then no backlog. With 4% co-signed groups at 4,500 it had 7,704 and 7,035. With half of the nodes on 0.5.0 it had 6,177
+from second 40 to 70, against 2,322 before: no collapse, but the backlog hardly drained, and the root roles grew to 45.
+
+`benchmarks/overload.sh`, with the light load after the overload shortened to 2 s; one run each. The targets are 90% and 2.5 s. The later runs had a load average of 47 to 146, and kept the earlier, higher capacity for 50 rows.
+
+| Case | Before: capacity; goodput; quiet p99 | After |
+|---|---|---|
+| `rows50/all2` | | 72,287; 131%; **2.69 s** |
+| `rows50/all5` | 72,287; 198%; 2.44 s | 158%; **3.22 s** |
+| `rows1/all2` | | 19,920; 108%; **2.63 s** |
+| `rows1/all5` | 16,264; 139%; **2.72 s** | 109%; **2.83 s** |
+| `slow/all2` | 101%; **3.51 s** | **80%; 3.33 s** |
+| `links/all2` | 8,573; **63%; 7.38 s** | 10,500; 111%; **3.07 s** |
+| `links/all5` | | **82%; 10.3 s**, and with a timeout of 20 s 153%; **3.59 s** |
+
+## What remains
+
+- **No case meets the quiet firm's 2.5 s,** and these runs cannot tell the cost of the larger credit from the machine's other load. On slow links the first height of an overload still loses one or two rounds.
+- **Slow links can still decay.** The run of `links/all5` with the default timeout fell to about 3,000 a second for a minute, and 46,670 rows timed out. It was not traced. Moves to foreign entry nodes are the suspect, but
+  SDK variants that move less had 129 and 138% beside the 153% above.
+- **Slow machines** were not traced, and noisy callers were not tried after an outage.
 
 ## A test that needed the first block's overshoot
 
