@@ -116,6 +116,7 @@ from second 40 to 70, against 2,322 before: no collapse, but the backlog hardly 
 | `rows1/all2` | | 19,920; 108%; **2.63 s** |
 | `rows1/all5` | 16,264; 139%; **2.72 s** | 109%; **2.83 s** |
 | `slow/all2` | 101%; **3.51 s** | **80%; 3.33 s** |
+| `slow/all5` | | **72%; 4.84 s** |
 | `links/all2` | 8,573; **63%; 7.38 s** | 10,500; 111%; **3.07 s** |
 | `links/all5` | | **82%; 10.3 s**, and with a timeout of 20 s 153%; **3.59 s** |
 
