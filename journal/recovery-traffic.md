@@ -42,7 +42,28 @@ The pause of catch-up is gone; its gain had never been measured.
 
 ## What each change gains
 
-Not measured yet.
+Seconds, over the whole run of 86 s. Every model check passed. The first two rows alternated. The later rows also have 13 more minutes of unrelated commits, and other work often used these cores too.
+
+| Build | p99 | The last of the 24 is back |
+|---|---|---|
+| None of these changes | 13.9, 5.0, 7.1 | None is back after 33, in all three |
+| All but the last two fixes of the block size's estimate | 1.7, 2.3, 1.7 | 19, 21, 31 |
+| **All** | 1.9, 2.9 | 19, 19 |
+| All but the one rate | 4.1 | 13 |
+| All but the shared downloads | 2.5 | None after 33 |
+| All but leaving the trees | 2.8 | 23 |
+| All but the choice by bytes | 2.1 | 25 |
+
+The last four rows are single runs, and the last two are within the noise. The rate costs the returning validators about 6 s on these links.
+Earlier builds had runs in which half or more were not back after 33 s; their causes are among the wrong guesses.
+
+| Other cases | Before | After |
+|---|---|---|
+| 12 of 48 are paused for 15 s and restarted: the last is back; p99 | 9, 9; 1.9, 2.5 | 5, 5; 1.7, 1.8 |
+| 8 of 48 are wiped and started on this build, and the others run 0.5.0: the same | | 15; 1.3 |
+| The cluster, F1: validators that vote 20 s after the restart of 118, of 200 | 93, with the first version of sharing | 191; 161 after 14 s |
+
+That run of F1 had a p99 of 3.6 s against 1.7. The rise began 6 s before the restart, but half of the returning validators also took a snapshot, as described below. No cluster run of F1 or F5 with the final build was analysed here.
 
 ## Wrong guesses
 
@@ -51,13 +72,16 @@ Not measured yet.
   Proofs now skip the turns, and the first two such failures are forgiven.
 - **That a site's machines are equally fast.** On the cluster the hosts took 43% of two machines of ten. Each block needed chunks from them, so the site got one block a second with half of its processors idle.
   A member that trails by over four heights is no longer asked, and late chunks are requested again in parallel. With one machine of three at a fifth of the speed, 40 simulated blocks take 11.1 s instead of 26.7; executing them takes 8.
+- **That a late member is a slow one.** When the holders were the bottleneck, members bypassed each other and loaded the holders further: 2.2 simulated copies for a site, and 1.1 once the common wait no longer counted.
+- **That one block shows the size of all.** On the cluster, a block of several intervals made half of a site take a snapshot, and its machines received 2.5 copies. The estimate is now a median of five, and a start waits for it.
 - **That the wiped validators' own requests cause the stall.** In one run it began before them, while their surplus roots doubled the entry nodes' traffic.
 
 ## What remains
 
-- **A restarted validator is bound by its processors.** At 2 blocks a second it gains one a second, so 10 s after 15 s of absence are out of reach with five on four cores.
+- **A restarted validator is bound by its processors.** At 2 to 2.7 blocks a second it gains under two a second, so 10 s after 15 s of absence are out of reach with five on four cores.
 - A member or holder that sends false bytes is not identified. Its site then fetches from single sources for 30 s, at the sources' rate.
 - Backfill is not shared, so each wiped validator takes the whole history.
 - A path whose jitter far exceeds 25 ms looks like a queue, and gets the floor. That was not measured.
+- The salt key of backfilled results is not authenticated where no outcome uses it. A false one changes no proof, but `requireCompleteHistory` compares it, and failed on one of 150 further seeds.
 - Holders on 0.5.0 neither pace their uplinks nor serve shared blocks.
 - A shared snapshot stays in memory until it is installed, beside the state that is built from it.
