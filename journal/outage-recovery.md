@@ -102,7 +102,8 @@ the repair budget is the suspect.
 
 ## What remains
 
-[A later entry](credit-and-pacing.md) replaces the credit of this one, and continues items 3, 4 and 7.
+This list is of the first design. [A later entry](credit-and-pacing.md) replaces its credit, and continues items 3, 4 and 7. Items 1 and 6 continue [on the cluster](saturation-on-the-cluster.md),
+item 2 in [the recovery traffic](recovery-traffic.md), and item 5 in [the SDK](bugs/sdk-resends-after-chain-stall.md).
 
 1. **Nothing was run on the reference cluster,** nor the scenarios with 200 validators, nor `benchmarks/overload.sh`. docs/performance.md has the figures of 0.5.0.
 2. **Catch-up, state sync and backfill are outside the repair budget.** They follow the spare processor time, with floors of 8 and 16 MiB/s, above a slow uplink. With a quarter of the real validators wiped, the goodput

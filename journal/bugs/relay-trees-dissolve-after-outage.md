@@ -12,10 +12,11 @@ kept sending. The 24 root roles became 100, and the block budget fell to its flo
 - The block budget counted the wait for data as work, without a bound.
 - Pulls, retries and attestation requests were repeated while their first copies were still in a queue.
 
-**Fix.** [Credit from commits, one repair budget, an audit that compares the parents, and a floor under the block budget](../outage-recovery.md).
+**Fix.** [Credit from commits, one repair budget, an audit that compares the parents, and a floor under the block budget](../outage-recovery.md). The credit now [follows peak rates](../credit-and-pacing.md),
+and at higher loads [a backlog stays in the trees](backlog-is-pulled-from-the-proposer.md).
 
-**Cost.** For six heights after a stall, a firm's rate can only double in each height. For 10 s after one, a parent that omits only some bundles is kept.
-With 30% dropping what they should relay, two of six simulated seeds had a p99 of 1.7 and 1.8 s instead of 1.4.
+**Cost.** While its backlog lasts, a busy firm's rate can only double in each height. For 10 s after a stall, a parent that omits only some bundles is kept.
+With 30% dropping what they should relay, 23 of 80 simulated seeds had a p99 above 1.5 s, instead of 14.
 
 **Test.** `TestBacklogOfAnOutageDrainsAndTheTreesKeepTheirShape`, and for the parts `TestStalledChainAdmitsOnlyWhatCommitsHaveEarned`, `TestParentIsLeftOnlyIfItDoesWorseThanTheOthers`,
 `TestLateParentsAddAtMostOneRootToASite`, `TestSlowAnswersDoNotMultiplyAPull` and `TestWaitForDataLeavesTwiceTheThroughputAndIsSoonForgotten`.
