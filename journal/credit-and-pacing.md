@@ -132,3 +132,4 @@ from second 40 to 70, against 2,322 before: no collapse, but the backlog hardly 
 `TestOverloadCostsOnlyTheExcess` expects 90% of 12,500 transfers a second, which is the capacity with gathered bundles. Its case without admission gave each batch a bundle of its own. That costs 84.5 µs a row, and messages take 6% of the core,
 so it cannot exceed 11,120; the measured use of the core was 100%. It had passed because the first block, of 34,000 rows, was executed before the measurement and committed within it. Without that block, five seeds had 10,655 to 11,295.
 The case now gathers its bundles, as an entry node of 0.5.0 does, with the same limits, seed and times. Eight seeds have 11,275 to 12,745; one of them fails, with four lost rounds.
+A further case keeps the bundle for each batch, and expects 90% of 11,120.

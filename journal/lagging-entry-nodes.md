@@ -15,7 +15,7 @@ The client keeps two peaks for each node, which halve in 4 s. The **lag** is how
 | From 100 ms | Prefers the firm's other nodes, if they suffice. For a lag, it asks another firm's node for the receipts, and signs the height that the own node has committed |
 | From 200 ms | Sends new batches to other firms' nodes. For a lag, a batch that has missed a block follows, once. Reference checks leave too if their answers are slow |
 
-An overloaded firm copies sent batches only from a lag of 1 s. A steady lag no longer marks a node down. A firm without usable own nodes keeps the same two nodes of different operators, and one more for
+An overloaded firm stays at own nodes that lag by under 1 s, because [moves cost goodput on slow links](credit-and-pacing.md#the-entry-nodes-uplink). A steady lag no longer marks a node down. A firm without usable own nodes keeps the same two nodes of different operators, and one more for
 each 65,536 of work, at any site. A lower checked height is as safe as the latest one, because the reference window covers the rest; it is never below a saved block.
 
 ## Measurements

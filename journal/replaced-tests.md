@@ -74,10 +74,19 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | The fixture of the format tests | It adopts the copied mark of 0.5.0 | It does not test the detection of copies |
 | `startProtocolNode` of the API tests | The bundler's clock runs 100 times slower, because the tests commit by hand | Weaker: it would hide a false stall |
 | `TestEndedWaitLeavesTheResultOpen` | It counts the lookups of all nodes | Slightly weaker: a hedged lookup can end its setup early |
-| `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Not reviewed |
-| `TestParentThatNeverHasTheBlockDelaysCatchUpOnce`, `TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers` | Blocks no longer come from tree parents. `TestFaultyMemberDelaysCatchUpForABoundedTime` has the first one's 7 s, also for a lying and a refusing member. The second allows 1.5 copies instead of 2 | Not reviewed |
+| `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Slightly weaker: nothing tests the speed of catch-up without spare capacity |
+| `TestParentThatNeverHasTheBlockDelaysCatchUpOnce`, `TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers` | Blocks no longer come from tree parents. `TestFaultyMemberDelaysCatchUpForABoundedTime` has the first one's 7 s, also for a lying and a refusing member. The second allows 1.5 copies instead of 2 | Equal or stricter |
 | The `own_legs_only` check of the black-box checker | It let a group's signer read another signer's row only by reference. [Nodes now serve it by position too](bugs/counterparty-cannot-read-every-leg.md), as the API's page promises to submitters, so the check does not depend on the kind of read | As strict as that page. A reader that has signed no row of the group still fails, and the seeded defect is still caught |
-| `TestOverloadCostsOnlyTheExcess`, without admission | Its entry nodes gather batches into bundles, because [its limit was above the capacity for single ones](credit-and-pacing.md#a-test-that-needed-the-first-blocks-overshoot) | Not reviewed |
+| `TestOverloadCostsOnlyTheExcess`, without admission | Its entry nodes gather batches into bundles, because [its limit was above the capacity for single ones](credit-and-pacing.md#a-test-that-needed-the-first-blocks-overshoot) | At first weaker. The case with a bundle for each batch is back, with the same checks and 90% of its own capacity |
 | `TestNextReferenceOfASeriesHasNoEarlierOneAsItsOriginal` | Now `TestNextReferenceOfASeriesIsNotRefused`. It lacks `INV-1`, `PAY-1` and `BILL-1 fee` after `1`, and `LOAN-8` with `-X`, `-x`, `Ж`, `paye mars` or `aluguel out`. They have [the form of a note](bugs/noted-reference-pays-twice.md), so they are refused if accounts and amount are equal | Weaker. They cannot pay unless such notes pay twice |
 | `TestReferencesWithNamesHaveFewOriginals` | A bound of 10 for one reference became a mean of 20, because every run of words is an original now. Beside the mean it again bounds one reference, by the number of those runs: 3, 3, 10 and 21 for the first four formats | Weaker for six words, and for a file's first rows, which also get the spellings of dates |
 | `TestGatewaySettlesEachUETROnce` | Its rejected message got a `MsgId` of its own. `TestGatewayAnswersOnlyAboutThePaymentThatIsNamed` now has a rejection under the payment's `MsgId` | Restored. Such a request must state the amount and the payee |
+| The test of the window's spare factor | Deleted with [the factor](credit-and-pacing.md#the-window); its successor requires 90% of the goodput | Equal |
+| The test of an idle firm's credit in a stall | Now `TestQuietFirmKeepsTheColdWindowThroughStalls`: the rule was reversed on purpose | It bounds the window on both sides, instead of fixing it |
+| The tests of the SDK's node pool | A steady lag [no longer marks a node down](lagging-entry-nodes.md#design) | Equal |
+| The test of an unmarked block at the stop for protocol 5 | Replaced with [the rule](protocol-5.md#the-switch) | Stricter |
+| `TestManyReferencesNeedNoLookupEach` | It suppresses hedged calls | Slightly weaker |
+| `TestEndAndPayloadAreReadFromAPartOfAnOldBlock`, and the test of a settled trade with an unreadable leg | [A trade's parties read every leg](bugs/counterparty-cannot-read-every-leg.md) | Stricter |
+| `TestGatewaySettlesEachUETROnce`, again | A status request that states neither amount nor payee expects `PDNG` instead of `ACCC` | It follows the changed rule |
+| `TestNextReferenceOfASeriesIsNotRefused` | It has its own copy of the rule that refuses a row | It would miss a change of that rule |
+| `TestUnknownWordAtANumberHidesIt`, and three other expected failures | The three are assertions now; the first has a successor for counting notes | Stricter |

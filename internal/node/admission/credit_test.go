@@ -41,8 +41,8 @@ func TestStalledChainAdmitsOnlyWhatCommitsHaveEarned(t *testing.T) {
 func TestQuietFirmKeepsTheColdWindowThroughStalls(t *testing.T) {
 	gate := newStalledGate()
 	for range 3 {
-		if limit := gate.GetUsage(2).LimitWork; limit < coldStartWorkRate {
-			t.Fatalf("the window of an idle firm is %d, expected at least %d", limit, coldStartWorkRate)
+		if limit := gate.GetUsage(2).LimitWork; limit < coldStartWorkRate || limit > 2*coldStartWorkRate {
+			t.Fatalf("the window of an idle firm is %d, expected one to two times %d", limit, coldStartWorkRate)
 		}
 		gate.commitBatches(4*time.Second, gate.fillFirmQueue(0, ""))
 	}

@@ -12,23 +12,30 @@ import (
 // Eight validators on one core have the time for about 13,400 transfers a second.
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	const capacity, maxQuietLatency = 12_500, 2500 * time.Millisecond
+	const capacity, ungatheredCapacity, maxQuietLatency = 12_500, 11_120, 2500 * time.Millisecond
 	for name, test := range map[string]struct {
-		factor         int
-		skipsAdmission bool
-	}{"capacity": {1, false}, "twice": {2, false}, "five times": {5, false}, "five times without admission": {5, true}} {
+		factor                         int
+		skipsAdmission, gathersBatches bool
+		capacity                       float64
+	}{
+		"capacity":                     {1, false, true, capacity},
+		"twice":                        {2, false, true, capacity},
+		"five times":                   {5, false, true, capacity},
+		"five times without admission": {5, true, true, capacity},
+		"five times without admission, with a bundle for each batch": {5, true, false, ungatheredCapacity},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := modelchain.Must(NewCluster(Options{
 				Seed: 1, Topology: simnet.NewLocalTopology(), ValidatorCount: 8, ValidatorsPerMachine: 8, CoresPerMachine: 1,
-				BlockInterval: time.Second, SkipsAdmission: test.skipsAdmission, GathersUngatedBatches: true,
+				BlockInterval: time.Second, SkipsAdmission: test.skipsAdmission, GathersUngatedBatches: test.gathersBatches,
 			}))
 			report := modelchain.Must(cluster.Run(Load{
 				TransfersPerSecond: test.factor*capacity - 500, QuietTransfersPerSecond: 500, TransfersPerBatch: 50, WarmUp: 4 * time.Second, Duration: 10 * time.Second,
 			}))
-			if report.GetGoodput() < 0.9*capacity || report.LostRoundCount > 0 || report.GetQuietLatency(0.99) > maxQuietLatency ||
+			if report.GetGoodput() < 0.9*test.capacity || report.LostRoundCount > 0 || report.GetQuietLatency(0.99) > maxQuietLatency ||
 				cluster.Nodes[0].State.GetView().Demoted.GetCount() > 0 {
-				t.Errorf("expected 90%% of %d transfers a second, no lost round or demotion, and a quiet p99 of %v:\n%v", capacity, maxQuietLatency, report)
+				t.Errorf("expected 90%% of %.0f transfers a second, no lost round or demotion, and a quiet p99 of %v:\n%v", test.capacity, maxQuietLatency, report)
 			}
 		})
 	}
