@@ -42,7 +42,7 @@ type receiptProgress struct {
 	receiptTime, latestSendTime time.Time
 	// fullTime is when the window last held rows back, and lateTime when a receipt was last late.
 	fullTime, lateTime time.Time
-	// meanDelay is a moving average of the time from signing to the receipt.
+	// meanDelay is a moving average of the time from signing, or from the end of a stall of the chain, to the receipt.
 	meanDelay time.Duration
 }
 

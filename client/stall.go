@@ -82,7 +82,9 @@ func (s *stallDetector) recordReceipts(a *attempt, window *commitWindow, signing
 	a.hasReceipts = true
 	a.node.receiptTime.advanceTo(now)
 	s.includedSendTime.advanceTo(a.sendTime)
-	window.recordReceipt(a.sendTime, now.Sub(signingTime), a.stall == noStall && now.Sub(a.sendTime) > s.getReceiptTimeout())
+	// The delay predicts that of the next batch, so it starts no earlier than the end of the last stall of the chain.
+	delay := min(now.Sub(signingTime), now.Sub(s.chainStallTime.getTime()))
+	window.recordReceipt(a.sendTime, delay, a.stall == noStall && now.Sub(a.sendTime) > s.getReceiptTimeout())
 }
 
 // findStall judges a, which isFirst if no earlier attempt of its delivery has stalled. hasMissedBlocks says that the chain has reached a.overdueHeight.

@@ -190,6 +190,26 @@ func TestStallOfTheChainIsNoOmissionOfTheEntryNode(t *testing.T) {
 	}
 }
 
+func TestStallOfTheChainDoesNotShortenTheTimeoutOfWaitingRows(t *testing.T) {
+	const timeout, receiptDelay = 3 * time.Minute, 80 * time.Second
+	for isStalled, expectedMargin := range map[bool]time.Duration{true: maxStartMargin, false: timeout * 3 / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newStallFixture(new(node))
+			for height := types.Height(1); time.Since(f.attempt.sendTime) < receiptDelay; time.Sleep(probeInterval) {
+				if f.observeChain(height, true); !isStalled {
+					height++
+				}
+			}
+			for range 100 {
+				f.recordReceipts(f.attempt, f.window, f.attempt.sendTime)
+			}
+			if margin := f.attempt.batches[0].getQueue().getStartMargin(timeout); margin != expectedMargin {
+				t.Errorf("with a stall %t, the margin is %s, expected %s", isStalled, margin, expectedMargin)
+			}
+		})
+	}
+}
+
 func TestSilentRequestIsRepeatedLateWhileEveryNodeIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newStallFixture(new(node))
