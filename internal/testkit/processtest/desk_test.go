@@ -109,8 +109,10 @@ func TestRerunOfADamagedReferenceThatIsPaidReportsItsOutcome(t *testing.T) {
 		return c.runOnline(expectedStatus, "transfer submit %s", writeTemporaryFile(t, "payments.csv", paymentHeader+rows))
 	}
 	submit(0, "'15-Mar", "'4000123456789010000")
-	expectText(t, submit(0, "15-Mar", "4000123456789010000"), "2 of 2 rows were executed by an earlier submission")
-	expectText(t, submit(2, "15-Mar", "16-Mar"), "line 3: reference", "lines [2], were executed earlier")
+	expectText(t, submit(0, "15-Mar", "'4000123456789010000"), "2 of 2 rows were executed by an earlier submission")
+	expectText(t, submit(2, "15-Mar", "16-Mar"), "line 3: reference", "lines [2], have damaged references that are already used")
+	// This text can also be the next payment, 4000123456789010002, which must not read as settled.
+	expectText(t, submit(2, "4000123456789010000"), "line 2: reference", "was executed earlier", "If it is a further payment")
 	expectText(t, submit(2, "5000123456789010000"), "has probably rounded it")
 	submit(0, "5000123456789010000", "5000123456789012345")
 }

@@ -102,8 +102,8 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 	refusal = f.joinRefusals(check.refusals)
 	if lines := check.executedDamagedLines; refusal != nil && len(lines) > 0 {
 		slices.Sort(lines)
-		refusal = errors.Join(refusal, fmt.Errorf("%d rows, starting with the lines %d, were executed earlier under their damaged references; "+
-			"leave those unchanged, because a restored one pays again", len(lines), lines[:min(len(lines), maxListedRows)]))
+		refusal = errors.Join(refusal, fmt.Errorf("%d rows, starting with the lines %d, have damaged references that are already used; "+
+			"leave each unchanged if it is that earlier payment, because a restored one pays again", len(lines), lines[:min(len(lines), maxListedRows)]))
 	}
 	return refusal, nil
 }
@@ -177,7 +177,11 @@ func (h *historyCheck) restoreAccounts(ctx context.Context, firm string, rows []
 	return nil
 }
 
-// checkDamagedReferences refuses only the unused ones. An earlier release may have paid the others, and restoring them would pay again.
+var errAmbiguousReference = errors.New("was executed earlier, but a spreadsheet turns different references into this text. " +
+	"If the row is that earlier payment, start it with an apostrophe, because a restored one pays again. If it is a further payment, restore its original")
+
+// checkDamagedReferences refuses the unused ones. An earlier release may have paid the others, and restoring them would pay again.
+// It also refuses a used one that is rounded or an error value, because the next references of a series become the same text.
 func (h *historyCheck) checkDamagedReferences(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *tablefile.TransferRow) bool { return row.DamageErr == nil })
 	transfers := make([]types.Transfer, len(rows))
@@ -191,10 +195,13 @@ func (h *historyCheck) checkDamagedReferences(ctx context.Context, firm string, 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index, row := range rows {
-		if isUsed[index] {
-			h.executedDamagedLines = append(h.executedDamagedLines, row.Line)
-		} else {
+		switch {
+		case !isUsed[index]:
 			h.refusals[row.Line] = row.DamageErr
+		case errors.Is(row.DamageErr, lookalike.ErrRounded) || errors.Is(row.DamageErr, lookalike.ErrExponent) || errors.Is(row.DamageErr, lookalike.ErrErrorValue):
+			h.refusals[row.Line] = fmt.Errorf("reference %.80q %w", row.Transfer.Reference, errAmbiguousReference)
+		default:
+			h.executedDamagedLines = append(h.executedDamagedLines, row.Line)
 		}
 	}
 	return nil
