@@ -168,13 +168,15 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	c.runOnline(0, "account set-default 310 --firm firm02")
 	rows := []string{"101,default,1,USD,000123,firm01", "101,default,2,USD,G-1,firm01,g", "101,401,3,USD,G-2,,g", "101,default,4,USD,P-1,firm02"}
 	c.submitRows(0, "", rows...)
-	c.submitRows(0, "", "310,301,4,USD,SWEEP-1")
+	c.submitRows(0, "", "310,301,4,USD,SWEEP-1", "101,201,7,USD,INV-333")
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	c.runOnline(0, "account close 310 --firm firm02")
 
 	expectText(t, c.submitRows(0, "", rows...), "4 of 4 rows were executed by an earlier submission")
 	expectText(t, c.submitRows(1, "", "101,default,1,USD,123,firm01"), `is a lookalike of "000123"`)
 	expectText(t, c.submitRows(2, "", "101,default,1,USD,PAID 123,firm01"), `has made of "000123"`)
+	expectText(t, c.submitRows(2, "", "101,default,7,USD,PAID INV-333,firm01"), `has made of "INV-333"`)
+	c.submitRows(0, "--dry-run", "101,default,8,USD,PAID INV-333,firm01")
 	expectText(t, c.submitRows(1, "", "101,default,4,USD,P-1,firm01"), "with a different credit_account")
 	expectText(t, c.submitRows(2, "", "101,default,4,USD,P-2,firm02"), "no default account of firm02")
 	expectBalance(t, c.Directory, "202", "1000000.00")

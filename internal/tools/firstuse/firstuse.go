@@ -52,6 +52,14 @@ func (p *Payment) Matches(first *types.Outcome, accounts map[types.AccountID]cli
 	return p.NameErr == nil && (first.Transfer.Credit == p.Credit || (owner != "" && owner == accounts[first.Transfer.Credit].Firm))
 }
 
+// ListUndecidedAccounts returns the accounts whose owners Matches needs for first.
+func (p *Payment) ListUndecidedAccounts(first *types.Outcome) []types.AccountID {
+	if first == nil || !p.IsCreditDerived || p.Matches(first, nil) {
+		return nil
+	}
+	return []types.AccountID{first.Transfer.Credit, p.Credit}
+}
+
 // RestoreAccounts gives each of the firm's payments that Matches the first use of its reference, or of a lookalike, the
 // accounts of that use, and clears its NameErr. Its submission is then a repeat, or is refused as a lookalike.
 func RestoreAccounts(ctx context.Context, c *client.Client, firm string, payments []Payment) error {
@@ -65,9 +73,7 @@ func RestoreAccounts(ctx context.Context, c *client.Client, firm string, payment
 	}
 	var ids []types.AccountID
 	for index := range uses {
-		if first := uses[index].GetOutcome(); first != nil && !payments[index].Matches(first, nil) {
-			ids = append(ids, first.Transfer.Credit, payments[index].Credit)
-		}
+		ids = append(ids, payments[index].ListUndecidedAccounts(uses[index].GetOutcome())...)
 	}
 	accounts, err := c.LookUpAccounts(ctx, ids)
 	if err != nil {

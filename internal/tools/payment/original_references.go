@@ -188,11 +188,19 @@ func (h *historyCheck) isListed(row *tablefile.TransferRow, reference string) bo
 // unless the row is a repeat or continues a series. After a failure, a new reference is the way to try again.
 func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) error {
 	uses, err := findRelatedUses(ctx, h.client, firm, queries, func(index int) []types.Transfer {
-		if h.file.message != nil {
+		if h.file.message != nil || candidates[index].row.HasDefaultCredit {
 			return nil // Its accounts may have changed.
 		}
 		return []types.Transfer{queries[index], candidates[index].row.Transfer, {}} // The last stands for a post.
 	})
+	if err != nil {
+		return err
+	}
+	var accountIDs []types.AccountID
+	for index, use := range uses {
+		accountIDs = append(accountIDs, new(h.file.newPayment(candidates[index].row)).ListUndecidedAccounts(use.GetOutcome())...)
+	}
+	accounts, err := h.client.LookUpAccounts(ctx, accountIDs)
 	if err != nil {
 		return err
 	}
@@ -216,7 +224,7 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		switch first := use.GetOutcome(); {
 		case use.Err != nil,
 			first != nil && first.Action != nil && !h.isListed(candidate.row, first.GetReference()),
-			first != nil && new(h.file.newPayment(candidate.row)).Matches(first, nil) && !h.listPayments()[getPaymentKey(&first.Transfer)]:
+			first != nil && new(h.file.newPayment(candidate.row)).Matches(first, accounts) && !h.listPayments()[getPaymentKey(&first.Transfer)]:
 			addSuspect(candidate, use)
 		}
 		if earlier := h.findPredecessorPayment(firm, candidate.row, queries[index].Reference); earlier != nil {
