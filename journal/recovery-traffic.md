@@ -26,6 +26,9 @@ A block took 0.1 s of one core of the development machine, in a flat profile. On
 **One rate.** Every chunk for another machine waits for a turn. The rate follows probes to three peers, at other sites if possible, of which the first prompt answer counts: a queue at this node delays all three,
 and a faulty or busy peer only its own. While a probe is overdue, only the floor is sent. The probe is a request for an object of an unknown kind, which 0.5.0 answers too.
 
+**A required rate.** [Jitter looks like a queue](bugs/jitter-keeps-restarted-validator-behind.md), but only a queue grows without bound. So while a node serves catch-up below its required rate, only a delay above 200 ms lowers the rate.
+The required rates of all validators add up to eight times the chain's byte rate: twice that rate each among 4 validators, and 168 kB/s each among 200 with blocks of 4.2 MB.
+
 **Shared downloads.** A node tells its site that it is catching up, or which snapshot it takes, and later ones join that snapshot. Rendezvous hashing gives each chunk an owner on each machine and at the site.
 Validators save their snapshots at 40 offsets instead of 200, so that each has several holders, and offer restart snapshots too.
 
@@ -37,6 +40,8 @@ The pause of catch-up is gone; its gain had never been measured.
 | The repair budget of pulls and retries, an eighth of the useful bytes | Catch-up needs a multiple of them. That budget bounds copies, and this rate what is sent once. Pulls do not wait for it, and their queue lowers it |
 | The kernel's round trip of the served connections | The client can raise it, and the simulator and proxies do not show it |
 | [Whole blocks from the tree parent](returning-validators.md), as before | A root sends eight copies of a block before any child can use it, and snapshots would need a second mechanism |
+| The required rate as an unconditional floor | On a slower uplink, only the clients' windows would bound the queue |
+| Learning the jitter from probes at the floor | Nodes that share an uplink would learn each other's queue as jitter, and raise each other's threshold |
 | A manifest of chunk hashes, to blame a member | No certificate covers it, so it only moves the trust to one holder |
 | Skipping the signatures of certified blocks | They were 7% of a catch-up, and their check is what stops a node at an invalid block of a faulty quorum |
 
@@ -81,7 +86,7 @@ That run of F1 had a p99 of 3.6 s against 1.7. The rise began 6 s before the res
 - **A restarted validator is bound by its processors.** At 2 to 2.7 blocks a second it gains under two a second, so 10 s after 15 s of absence are out of reach with five on four cores.
 - A member or holder that sends false bytes is not identified. Its site then fetches from single sources for 30 s, at the sources' rate.
 - Backfill is not shared, so each wiped validator takes the whole history.
-- A path whose jitter far exceeds 25 ms looks like a queue, and gets the floor. That was not measured.
+- Jitter above 200 ms still looks like a queue, and gets the floor. So does smaller jitter while recent blocks are nearly empty, or on a holder among hundreds, whose required rate is small.
 - The salt key of backfilled results is not authenticated where no outcome uses it. A false one changes no proof, but `requireCompleteHistory` compares it, and failed on one of 150 further seeds.
 - Holders on 0.5.0 neither pace their uplinks nor serve shared blocks.
 - A shared snapshot stays in memory until it is installed, beside the state that is built from it.

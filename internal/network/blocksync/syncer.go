@@ -174,7 +174,7 @@ func newComponents(shared *services) *Syncer {
 		leases: snapshotLeases{config: s.config, byClient: map[transport.PeerID]*snapshotLease{}},
 		uplink: uplinkBudget{services: shared, probe: queueProbe{services: shared}, isUrgent: func() bool {
 			return s.discovery.isSilent() || s.GetTarget() > s.local.getTip()+maxStreamedLag
-		}},
+		}, getBlockBytes: func() int64 { return s.catchUp.recentBlockBytes }},
 	}
 	s.shared.onChange = s.server.resumeDeferredRequests
 	s.catchUp.isSuspended, s.downloads.onTimeout = s.stateSync.isCatchUpSuspended, s.catchUp.handleTimeout

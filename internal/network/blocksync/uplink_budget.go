@@ -24,6 +24,11 @@ const (
 	// Until a probe is late, the rate grows by slowStartFactor in slowStartRoundTrips of the probe.
 	slowStartFactor     = 2
 	slowStartRoundTrips = 3
+	// A probe cannot distinguish jitter, or busy peers, from a queue. But a queue grows without bound while the rate exceeds the
+	// uplink's, and jitter does not. So below the rate that catch-up requires, only a delay above maxJitter counts as a queue.
+	maxJitter = 200 * time.Millisecond
+	// The required rates of all validators, counted as at least minHolderCount, add up to catchUpRateFactor times the chain's byte rate.
+	catchUpRateFactor, minHolderCount = 8, 4
 )
 
 // rateControl holds the parameters of the rate for one class of requests.
@@ -45,6 +50,8 @@ type uplinkBudget struct {
 	probe queueProbe
 	// isUrgent reports whether this node is behind, or the chain has stalled.
 	isUrgent func() bool
+	// getBlockBytes returns the size of recent blocks.
+	getBlockBytes func() int64
 
 	catchUpTurns, backgroundTurns []func()
 	turnCount                     int
@@ -121,15 +128,25 @@ func (b *uplinkBudget) grantTurns() {
 	}
 }
 
+// getRequiredRate returns this node's share of the bytes per second with which a client gains on the chain.
+func (b *uplinkBudget) getRequiredRate() float64 {
+	view := b.config.GetView()
+	chainBytesPerSecond := float64(b.getBlockBytes()) * 1000 / float64(view.Parameters.BlockIntervalMs)
+	return catchUpRateFactor * chainBytesPerSecond / float64(max(view.Validators.GetCount(), minHolderCount))
+}
+
 func (b *uplinkBudget) selectControl(now time.Duration) rateControl {
-	switch {
-	case len(b.catchUpTurns) == 0 && now >= b.catchUpEndTime:
+	if len(b.catchUpTurns) == 0 && now >= b.catchUpEndTime {
 		return backgroundControl
-	case b.isUrgent():
-		return urgentControl
-	default:
-		return catchUpControl
 	}
+	control := catchUpControl
+	if b.isUrgent() {
+		control = urgentControl
+	}
+	if b.bytesPerSecond < b.getRequiredRate() {
+		control.maxQueueDelay = maxJitter
+	}
+	return control
 }
 
 // runProbes adjusts the rate while it limits the clients.

@@ -115,3 +115,37 @@ func TestServingContinuesIfNoProbeIsAnswered(t *testing.T) {
 		t.Errorf("the client received %d bytes in %v", f.receivedBytes[0], duration)
 	}
 }
+
+func TestServingExceedsTheChainRateDespiteJitter(t *testing.T) {
+	const durationSeconds = 20
+	f := newUplinkFixture(t, 1000e6/8)
+	f.sources[0].RecordBlockSize(f.history[0].Block)
+	chainBytesPerSecond := len(f.history[0].Block.AppendTo(nil)) * 1000 / int(f.chain.Genesis.Parameters.BlockIntervalMs)
+	f.network.MaxDelay = 150 * time.Millisecond
+	f.startClient(f.sources[0], 1)
+	f.RunFor(10 * time.Second)
+	f.receivedBytes[0] = 0
+	f.RunFor(durationSeconds * time.Second)
+	bytesPerSecond := f.receivedBytes[0] / durationSeconds
+	t.Logf("the client received %d bytes per second, and the chain grows by %d", bytesPerSecond, chainBytesPerSecond)
+	if bytesPerSecond <= chainBytesPerSecond {
+		t.Errorf("expected the client to gain on the chain")
+	}
+}
+
+func TestRequiredRateYieldsToASlowerUplink(t *testing.T) {
+	f := newUplinkFixture(t, 20e6/8)
+	f.RunFor(time.Second)
+	for _, source := range f.sources {
+		source.catchUp.recentBlockBytes = 2 << 20 // The required rates add up to over three times the uplink's.
+	}
+	for index := range 16 {
+		f.startClient(f.sources[index%2], 1)
+	}
+	delays := f.measureVoteDelays(20 * time.Second)
+	delay, maxDelay := delays[len(delays)*9/10], maxJitter+4*8*chunkBytes*time.Microsecond/20
+	t.Logf("nine tenths of the votes were delayed by at most %v", delay)
+	if delay > maxDelay {
+		t.Errorf("expected at most %v", maxDelay)
+	}
+}
