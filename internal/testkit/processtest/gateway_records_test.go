@@ -35,14 +35,45 @@ func (g *gatewayProcess) waitForAnswer(body, part string) {
 	})
 }
 
+// formatMessageRequest returns a pacs.028 that states only uetr and the MsgId id.
+func formatMessageRequest(uetr, id string) string {
+	return formatStatusRequest(formatOriginal(uetr,
+		"<OrgnlGrpInf><OrgnlMsgId>"+id+"</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"))
+}
+
+func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
+	c, sample := startMessageChain(t)
+	flags := []string{"--devnet", c.Directory, "--firm", "firm00", "--timeout", "2s"}
+	first, second := startConfiguredGateway(t, flags...), startConfiguredGateway(t, flags...)
+	// The two messages of sharedUETR reach different gateways and have one MsgId.
+	sharedUETR := gatewaySampleUETR[:24] + "000000000001"
+	sharedSample := strings.Replace(sample, gatewaySampleUETR, sharedUETR, 1)
+	first.waitForAnswer(sample, "<TxSts>ACCC<")
+	second.waitForAnswer(sharedSample, "<TxSts>ACCC<")
+
+	c.stopNodes("v002", "v003")
+	first.expectAnswer(gatewayMessagesPath, sample)
+	first.expectAnswer(gatewayMessagesPath, strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF").Replace(sample))
+	first.expectAnswer(gatewayMessagesPath, sharedSample)
+	second.expectAnswer(gatewayMessagesPath, strings.ReplaceAll(sharedSample, "BBBBUS33", "CCCCDEFF"))
+	requireNoError(t, c.Start(t.Context(), "v002", "v003"))
+
+	restarted := startGateway(t, c.Directory, "firm00")
+	restarted.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "NOTPROVIDED"), "which had no result")
+	restarted.waitForAnswer(formatMessageRequest(sharedUETR, "MSG-1"), "which had no result")
+	restarted.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "MSG-1"), "<TxSts>ACCC<")
+	// Each sender knows the terms of the payment, whether their record is queued or stored.
+	for _, g := range []*gatewayProcess{first, second} {
+		g.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "NOTPROVIDED"), "which had no result")
+		g.waitForAnswer(formatMessageRequest(sharedUETR, "MSG-1"), "which had no result")
+	}
+}
+
 func TestRequestForAMessageThatTimedOutGetsNoOtherPayment(t *testing.T) {
 	c, sample := startMessageChain(t)
 	flags := []string{"--devnet", c.Directory, "--firm", "firm00", "--timeout", "2s"}
 	surviving, killed := startConfiguredGateway(t, flags...), startConfiguredGateway(t, flags...)
-	formatRequest := func(id string) string {
-		return formatStatusRequest(formatOriginal(gatewaySampleUETR,
-			"<OrgnlGrpInf><OrgnlMsgId>"+id+"</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"))
-	}
+	formatRequest := func(id string) string { return formatMessageRequest(gatewaySampleUETR, id) }
 	surviving.waitForAnswer(sample, "<TxSts>ACCC<")
 	killed.waitForAnswer(sample, "<TxSts>ACCC<")
 

@@ -50,7 +50,7 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 		if err != nil {
 			return response{}, err
 		}
-		payments := message.FindPayments(ctx, g.Client, g.Firm, directory, g.records.hasRecord)
+		payments := message.FindPayments(ctx, g.Client, g.Firm, directory, g.records.findRecord)
 		if message.Purpose == iso20022.StatusPurpose {
 			answer.body = message.EncodeStatusReport(payments, time.Now())
 		} else {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxQueuedRecords are those of 100,000 transactions, and take about 40 MB.
-	maxQueuedRecords = 400_000
+	maxQueuedRecords = 200_000
 	// recordBatchSize records are in flight at most, so that they do not delay payments after an outage.
 	recordBatchSize  = 256
 	recordRetryDelay = time.Second
@@ -21,44 +21,47 @@ const (
 // recordQueue holds the records of messages that had no result, until the ledger has them.
 type recordQueue struct {
 	mutex sync.Mutex
-	// references is not empty exactly while storeQueuedRecords runs.
-	references map[string]struct{}
+	// termsByReference is not empty exactly while storeQueuedRecords runs.
+	termsByReference map[string]string
 }
 
-func (q *recordQueue) hasRecord(reference string) bool {
+func (q *recordQueue) findRecord(reference string) (terms string, isQueued bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	_, isQueued := q.references[reference]
-	return isQueued
+	terms, isQueued = q.termsByReference[reference]
+	return terms, isQueued
 }
 
-// takeBatch removes the references stored, and returns the next ones without removing them.
-func (q *recordQueue) takeBatch(stored []string) (batch []string) {
+// takeBatch removes the records stored, and returns the next ones without removing them.
+func (q *recordQueue) takeBatch(stored []iso20022.Record) (batch []iso20022.Record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, reference := range stored {
-		delete(q.references, reference)
+	for _, record := range stored {
+		delete(q.termsByReference, record.Reference)
 	}
-	for reference := range q.references {
-		if batch = append(batch, reference); len(batch) == recordBatchSize {
+	for reference, terms := range q.termsByReference {
+		if batch = append(batch, iso20022.Record{Reference: reference, Terms: terms}); len(batch) == recordBatchSize {
 			break
 		}
 	}
 	return batch
 }
 
-// queueRecords stores references, which is not empty, independently of any request. It drops them if the queue is full.
-func (g *gateway) queueRecords(references []string) {
+// queueRecords stores records, which is not empty, independently of any request. It drops them if the queue is full.
+func (g *gateway) queueRecords(records []iso20022.Record) {
 	q := &g.records
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.references) == 0 {
-		q.references = map[string]struct{}{}
+	if len(q.termsByReference) == 0 {
+		q.termsByReference = map[string]string{}
 		go g.storeQueuedRecords()
 	}
-	if len(q.references)+len(references) <= maxQueuedRecords {
-		for _, reference := range references {
-			q.references[reference] = struct{}{}
+	if len(q.termsByReference)+len(records) <= maxQueuedRecords {
+		for _, record := range records {
+			if terms, isQueued := q.termsByReference[record.Reference]; isQueued && terms != record.Terms {
+				record = record.GetMixedRecord()
+			}
+			q.termsByReference[record.Reference] = record.Terms
 		}
 	}
 }
@@ -66,7 +69,7 @@ func (g *gateway) queueRecords(references []string) {
 // storeQueuedRecords returns when the queue is empty or the client is closed.
 func (g *gateway) storeQueuedRecords() {
 	for batch := g.records.takeBatch(nil); len(batch) > 0; batch = g.records.takeBatch(batch) {
-		if err := iso20022.StoreRecords(context.Background(), g.Client, g.Firm, batch); errors.Is(err, client.ErrClosed) {
+		if err := iso20022.StoreRecordsWithTerms(context.Background(), g.Client, g.Firm, batch); errors.Is(err, client.ErrClosed) {
 			return
 		} else if err != nil {
 			batch = nil

@@ -20,12 +20,31 @@ const (
 	// conflictRecord says that a transaction was rejected because its UETR has other terms. Its value is that MsgId, or empty for any.
 	conflictRecord = "uetr-conflict"
 	// unansweredRecord says that a transaction had no known result, so it may have been in conflict. Its value is as in conflictRecord.
+	// Its action names the terms of the first such transaction.
 	unansweredRecord = "uetr-unanswered"
-	// termsRecord has the terms of that transaction.
+	// mixedRecord says that a further transaction of an unansweredRecord had other terms. Both have the same digest.
+	mixedRecord = "uetr-mixed"
+	// termsRecord is never stored. It is the reference that the action of an unansweredRecord names.
 	termsRecord = "uetr-terms"
 	// creditorRecord says that a transaction with some terms has the agent in its value as a creditor behind the payee.
 	creditorRecord = "uetr-creditor"
 )
+
+// Record is the reference of a record, and the reference of its terms if it is an unansweredRecord.
+type Record struct{ Reference, Terms string }
+
+// GetMixedRecord returns the record that replaces the unansweredRecord r if its reference has other terms.
+func (r Record) GetMixedRecord() Record {
+	return Record{Reference: mixedRecord + strings.TrimPrefix(r.Reference, unansweredRecord)}
+}
+
+// hasRecordedTerms reports whether the unansweredRecord that has outcome names one of terms.
+func hasRecordedTerms(outcome *types.Outcome, terms []string) bool {
+	return outcome.Action != nil && slices.ContainsFunc(terms, func(reference string) bool {
+		payload, err := action.Encode(&action.CancelInstruction{Firm: outcome.Firm, Reference: reference})
+		return err == nil && outcome.Action.Hash == sha256.Sum256(payload)
+	})
+}
 
 func (t *Transaction) getRecordReference(kind, value string) string {
 	digest := sha256.Sum256([]byte(t.Reference + "\x00" + value))
@@ -47,22 +66,38 @@ func (t *Transaction) getStatedMessageID() string {
 
 // StoreRecords returns once the firm has used each of references, or with the first failure.
 func StoreRecords(ctx context.Context, c *client.Client, firm string, references []string) error {
-	signer, _ := c.GetSigner(firm) // ExecuteActions reports a missing key.
-	var requests []client.ActionRequest
+	var records []Record
 	for _, reference := range slices.Compact(slices.Sorted(slices.Values(references))) {
-		// The cancellation of a reference that is no instruction changes nothing, and needs no other role than a payment.
-		requests = append(requests, client.ActionRequest{Reference: reference, Action: &action.CancelInstruction{Firm: signer.Firm, Reference: reference}})
+		records = append(records, Record{Reference: reference})
 	}
-	if len(requests) == 0 {
+	return StoreRecordsWithTerms(ctx, c, firm, records)
+}
+
+// StoreRecordsWithTerms is StoreRecords for records with distinct references. The ledger keeps only the first use of
+// a reference, so of any two senders with different Terms, one finds the conflict and stores the mixedRecord.
+func StoreRecordsWithTerms(ctx context.Context, c *client.Client, firm string, records []Record) error {
+	if len(records) == 0 {
 		return nil
 	}
-	records, err := c.ExecuteActions(ctx, firm, requests)
-	for index := 0; index < len(records) && err == nil; index++ {
-		if !records[index].HasReceipt() {
-			err = cmp.Or(records[index].Err, client.ErrTimeout)
+	signer, _ := c.GetSigner(firm) // ExecuteActions reports a missing key.
+	requests := make([]client.ActionRequest, len(records))
+	for index, record := range records {
+		// The cancellation of a reference that is no instruction changes nothing, and needs no other role than a payment.
+		requests[index] = client.ActionRequest{Reference: record.Reference, Action: &action.CancelInstruction{Firm: signer.Firm, Reference: cmp.Or(record.Terms, record.Reference)}}
+	}
+	results, err := c.ExecuteActions(ctx, firm, requests)
+	if err != nil {
+		return err
+	}
+	var mixedRecords []Record
+	for index := range results {
+		if records[index].Terms != "" && errors.Is(results[index].Err, client.ErrReferenceUsed) {
+			mixedRecords = append(mixedRecords, records[index].GetMixedRecord())
+		} else if !results[index].HasReceipt() {
+			return cmp.Or(results[index].Err, client.ErrTimeout)
 		}
 	}
-	return err
+	return StoreRecordsWithTerms(ctx, c, firm, mixedRecords)
 }
 
 // ListCreditorRecords returns the records that must be stored before the firm submits transfer for the transaction at index.
@@ -76,12 +111,10 @@ func (m *Message) ListCreditorRecords(index int, directory *Directory, firm type
 }
 
 // ListUnansweredRecords returns the records that tell a later request what the transaction at index, whose result is unknown, would have paid.
-func (m *Message) ListUnansweredRecords(index int, transfer *types.Transfer) (references []string) {
+func (m *Message) ListUnansweredRecords(index int, transfer *types.Transfer) []Record {
 	t := &m.Transactions[index]
-	for _, id := range []string{"", t.originalID} {
-		references = append(references, t.getTermsReference(termsRecord, id, transfer), t.getRecordReference(unansweredRecord, id))
-	}
-	return references
+	terms := t.getTermsReference(termsRecord, "", transfer)
+	return []Record{{t.getRecordReference(unansweredRecord, ""), terms}, {t.getRecordReference(unansweredRecord, t.originalID), terms}}
 }
 
 // WriteConflictRecords takes the results of the payment message m, and stores their rejections on the ledger. It replaces
