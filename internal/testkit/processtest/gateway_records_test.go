@@ -69,6 +69,33 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 	}
 }
 
+func TestRequestAfterServiceUnavailableGetsNoOtherPayment(t *testing.T) {
+	c, sample := startMessageChain(t)
+	flags := []string{"--devnet", c.Directory, "--firm", "firm00", "--timeout", "2s"}
+	// Only the gateway stale has read the directory when the outage begins.
+	stale, unused := startConfiguredGateway(t, flags...), startConfiguredGateway(t, flags...)
+	secondUETR := gatewaySampleUETR[:24] + "000000000001"
+	secondSample := strings.Replace(sample, gatewaySampleUETR, secondUETR, 1)
+	stale.waitForAnswer(sample, "<TxSts>ACCC<")
+	stale.waitForAnswer(secondSample, "<TxSts>ACCC<")
+
+	c.stopNodes("v000", "v001", "v002", "v003")
+	otherPayee := strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF")
+	stale.waitForAnswer(sample, "503 Service Unavailable")
+	stale.expectAnswer(gatewayMessagesPath, otherPayee.Replace(sample), "503 Service Unavailable")
+	unused.expectAnswer(gatewayMessagesPath, secondSample, "503 Service Unavailable")
+	unused.expectAnswer(gatewayMessagesPath, otherPayee.Replace(secondSample), "503 Service Unavailable")
+	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v002", "v003"))
+
+	restarted := startGateway(t, c.Directory, "firm00")
+	for uetr, sender := range map[string]*gatewayProcess{gatewaySampleUETR: stale, secondUETR: unused} {
+		for _, g := range []*gatewayProcess{sender, restarted} {
+			g.waitForAnswer(formatMessageRequest(uetr, "OTHER"), "which had no result")
+			g.waitForAnswer(formatMessageRequest(uetr, "MSG-1"), "<TxSts>ACCC<")
+		}
+	}
+}
+
 func TestRequestForAMessageThatTimedOutGetsNoOtherPayment(t *testing.T) {
 	c, sample := startMessageChain(t)
 	flags := []string{"--devnet", c.Directory, "--firm", "firm00", "--timeout", "2s"}

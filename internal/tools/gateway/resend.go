@@ -21,10 +21,13 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
 		return message.ListTransfers(directory, g.getDefaultDeadline())
 	})
-	if refusal, isRefusal := errors.AsType[*requestError](err); isRefusal && refusal.statusCode == http.StatusBadRequest {
+	if isBadRequest(err) {
 		transfers, err = g.restoreTransfers(ctx, message)
 	}
 	if err != nil {
+		if !isBadRequest(err) {
+			g.queueUnsentMessage(message)
+		}
 		return nil, err
 	}
 	directory := &g.directory.latest.Load().Directory // prepareTransfers has fetched it.
@@ -35,6 +38,26 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 		}
 	}
 	return results, nil
+}
+
+func isBadRequest(err error) bool {
+	refusal, isRefusal := errors.AsType[*requestError](err)
+	return isRefusal && refusal.statusCode == http.StatusBadRequest
+}
+
+// queueUnsentMessage records that no transaction of message had a result. It pays nothing, so a directory of any age serves.
+func (g *gateway) queueUnsentMessage(message *iso20022.Message) {
+	var payments []firstuse.Payment
+	if latest := g.directory.latest.Load(); latest != nil {
+		payments, _ = message.ListPayments(&latest.Directory, time.Time{}) // After an error, all accounts count as unknown.
+	}
+	for index := range message.Transactions {
+		var transfer *types.Transfer
+		if index < len(payments) && payments[index].NameErr == nil {
+			transfer = &payments[index].Transfer
+		}
+		g.queueRecords(message.ListUnansweredRecords(index, transfer))
+	}
 }
 
 // executeMessage settles the transfers of message, between the records that precede and follow them.

@@ -56,6 +56,11 @@ func (t *Transaction) getTermsReference(kind, value string, transfer *types.Tran
 	return t.getRecordReference(kind, fmt.Sprintf("%s\x00%d/%d/%d", value, transfer.Debit, transfer.Credit, transfer.Amount))
 }
 
+// getMessageTerms returns the Terms of a transaction whose accounts are unknown. Only a payment of the same bytes has them.
+func (t *Transaction) getMessageTerms(messageHash types.Hash) string {
+	return t.getRecordReference(termsRecord, fmt.Sprintf("%x", messageHash[:]))
+}
+
 // getStatedMessageID returns the MsgId that the request t names, or the empty string.
 func (t *Transaction) getStatedMessageID() string {
 	if slices.Contains([]string{notProvided, "NONREF"}, strings.ToUpper(t.originalID)) {
@@ -111,9 +116,13 @@ func (m *Message) ListCreditorRecords(index int, directory *Directory, firm type
 }
 
 // ListUnansweredRecords returns the records that tell a later request what the transaction at index, whose result is unknown, would have paid.
+// transfer is nil if its accounts are unknown.
 func (m *Message) ListUnansweredRecords(index int, transfer *types.Transfer) []Record {
 	t := &m.Transactions[index]
-	terms := t.getTermsReference(termsRecord, "", transfer)
+	terms := t.getMessageTerms(m.hash)
+	if transfer != nil {
+		terms = t.getTermsReference(termsRecord, "", transfer)
+	}
 	return []Record{{t.getRecordReference(unansweredRecord, ""), terms}, {t.getRecordReference(unansweredRecord, t.originalID), terms}}
 }
 

@@ -120,7 +120,7 @@ func (m *Message) compareTransaction(index int, used *types.Outcome, directory *
 		unanswered := fmt.Errorf("%w: the request can mean a message with other accounts or another amount, which had no result; %s", errUncertainIdentity, remedy)
 		id := t.getStatedMessageID()
 		record := Record{Reference: t.getRecordReference(unansweredRecord, id)}
-		paymentTerms := []string{t.getTermsReference(termsRecord, "", &used.Transfer)}
+		paymentTerms := []string{t.getTermsReference(termsRecord, "", &used.Transfer), t.getMessageTerms(used.Transfer.Options.GetFields().MessageHash)}
 		checks = append(checks, recordCheck{index: index, trigger: t.getRecordReference(conflictRecord, id), refusal: refusal},
 			recordCheck{index: index, trigger: record.Reference, refusal: unanswered, paymentTerms: paymentTerms},
 			recordCheck{index: index, trigger: record.GetMixedRecord().Reference, refusal: unanswered})
