@@ -51,12 +51,18 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 	first.waitForAnswer(sample, "<TxSts>ACCC<")
 	second.waitForAnswer(sharedSample, "<TxSts>ACCC<")
 
-	c.stopNodes("v002", "v003")
-	first.expectAnswer(gatewayMessagesPath, sample)
-	first.expectAnswer(gatewayMessagesPath, strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF").Replace(sample))
-	first.expectAnswer(gatewayMessagesPath, sharedSample)
-	second.expectAnswer(gatewayMessagesPath, strings.ReplaceAll(sharedSample, "BBBBUS33", "CCCCDEFF"))
-	requireNoError(t, c.Start(t.Context(), "v002", "v003"))
+	// Any running node would answer a resend.
+	c.stopNodes("v000", "v001", "v002", "v003")
+	sendUnanswered := func(g *gatewayProcess, message string) {
+		if answer, _ := g.sendRequest(gatewayMessagesPath, message); !strings.Contains(answer, "<TxSts>PDNG<") && !strings.HasPrefix(answer, "503") {
+			t.Fatalf("the answer in the outage is %s, expected PDNG or HTTP 503", answer)
+		}
+	}
+	sendUnanswered(first, sample)
+	sendUnanswered(first, strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF").Replace(sample))
+	sendUnanswered(first, sharedSample)
+	sendUnanswered(second, strings.ReplaceAll(sharedSample, "BBBBUS33", "CCCCDEFF"))
+	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v002", "v003"))
 
 	restarted := startGateway(t, c.Directory, "firm00")
 	restarted.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "NOTPROVIDED"), "which had no result")
