@@ -199,7 +199,7 @@ func (h *historyCheck) checkDamagedReferences(ctx context.Context, firm string, 
 		case !isUsed[index]:
 			h.refusals[row.Line] = row.DamageErr
 		case errors.Is(row.DamageErr, lookalike.ErrRounded) || errors.Is(row.DamageErr, lookalike.ErrExponent) || errors.Is(row.DamageErr, lookalike.ErrErrorValue):
-			h.refusals[row.Line] = fmt.Errorf("reference %.80q %w", row.Transfer.Reference, errAmbiguousReference)
+			h.refusals[row.Line] = fmt.Errorf("reference %.80q %w", row.Reference, errAmbiguousReference)
 		default:
 			h.executedDamagedLines = append(h.executedDamagedLines, row.Line)
 		}

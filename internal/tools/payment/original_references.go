@@ -184,9 +184,8 @@ func (h *historyCheck) isListed(row *tablefile.TransferRow, reference string) bo
 	return h.listPayments()[getPaymentKey(&transfer)]
 }
 
-// checkQueries refuses the row of each of candidates whose query finds the same payment, which has settled or still may,
-// unless the row is a repeat or continues a series. After a failure, a new reference is the way to try again.
-func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) error {
+// findOriginalUses returns the related uses by index of queries, and the accounts that their comparison with candidates needs.
+func (h *historyCheck) findOriginalUses(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) (map[int]client.Result, map[types.AccountID]client.AccountDetails, error) {
 	uses, err := findRelatedUses(ctx, h.client, firm, queries, func(index int) []types.Transfer {
 		if h.file.message != nil || candidates[index].row.HasDefaultCredit {
 			return nil // Its accounts may have changed.
@@ -194,13 +193,20 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		return []types.Transfer{queries[index], candidates[index].row.Transfer, {}} // The last stands for a post.
 	})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	var accountIDs []types.AccountID
 	for index, use := range uses {
 		accountIDs = append(accountIDs, new(h.file.newPayment(candidates[index].row)).ListUndecidedAccounts(use.GetOutcome())...)
 	}
 	accounts, err := h.client.LookUpAccounts(ctx, accountIDs)
+	return uses, accounts, err
+}
+
+// checkQueries refuses the row of each of candidates whose query finds the same payment, which has settled or still may,
+// unless the row is a repeat or continues a series. After a failure, a new reference is the way to try again.
+func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) error {
+	uses, accounts, err := h.findOriginalUses(ctx, firm, queries, candidates)
 	if err != nil {
 		return err
 	}
