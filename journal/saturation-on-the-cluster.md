@@ -7,7 +7,7 @@ Do 1,000 validators keep a p99 of 2 s at 30,000 transfers a second while a tenth
 
 **Method.** As in the time table, on the regional network, but with a new chain for each run and on EPYC cores with AVX-512. The builds logged each step of a height, and are otherwise the code of their day.
 Hosts took 30 to 60% of about six of the 40 machines, and not always of the same ones. **Every figure here is one run,** and other changes landed between runs, so a difference of 10% means nothing.
-The time table has the repeated runs of the final code.
+The time table has [repeated runs on other machines](time-table.md#after-the-work-on-recovery-and-saturation), which were much worse.
 
 ## What validators waited for
 

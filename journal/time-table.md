@@ -1,6 +1,6 @@
 # Where the time goes at full size, and the limits
 
-These runs measured release 0.5.0, commit 22a1c272. Latencies run from a transfer's scheduled time to its verified receipt, in an open loop.
+The first table measured release 0.5.0, commit 22a1c272; [the second](#after-the-work-on-recovery-and-saturation) follows it. Latencies run from a transfer's scheduled time to its verified receipt, in an open loop.
 The regional network has 40 ms between sites, and the global one 80 to 200 ms.
 
 **Questions.** One 32-core machine has neither the cores nor the links of 200 validators. Where does their time go, at what load do they stop keeping up, and do they recover?
@@ -65,3 +65,57 @@ Regional network. "Flat" is `--group-share 0.04 --top-firm-share 0.05` with powe
 ¹ No model check: reading the balances of the ten firms without a node timed out, in a modified load tool that read twelve firms at once.
 
 An auditor without an own node read a million balances in 10 to 94 s, and four million in 280 to 315 s, bound by its own machine and link.
+
+## After the work on recovery and saturation
+
+These runs measured commit `805e5391`, with [the changes](saturation-on-the-cluster.md) that a first allocation led to. This second one had EPYC cores with AVX-512, and each run had a new chain. Runs of 0.5.0 came between the others.
+
+**The machines were poor.** In each run the hosts took a fifth or more of 3 to 11 validator machines, up to four of them at the first site. One further machine there was saturated at 60,000 a second.
+In most runs they also took 42 to 67% of the load machine of the largest firm. Every model check passed.
+
+Phases are milliseconds after the block's time, as **half / 90% / last** of the validators, of each column's last run. The clocks differed by tens of milliseconds.
+
+| | 100,000/s, cold | 300,000/s offered | The same, 0.5.0 | 60,000 signatures/s offered |
+|---|---|---|---|---|
+| Slowest 1% of each run, s | **7.8; 2.7; 2.1**. 0.5.0: 3.8 | | | |
+| The worst firm's | **9.5; 3.1; 2.7**. 0.5.0: 4.3 | | | |
+| Executed a second in each run, with its drain | | **135,000; 116,000; 122,000** | 89,000 | **35,000; 26,000; 33,000**. 0.5.0: 21,000 |
+| Rows that timed out at the client, % | 0 | 6.7; 3.5; 0.2 | 3.1 | 0; 6.6; 0. 0.5.0: 12.4 |
+| Proposal received | 42/632/14,909 | 70/1,336/15,206 | 115/1,416/19,009 | 61/986/15,624 |
+| Block checked | 69/789/16,404 | 202/2,211/16,535 | 327/2,350/22,336 | 199/1,705/12,953 |
+| Polka, where it was seen | 118/191/240 | 410/485/19,588 | 498/562/1,001 | 337/408/570 |
+| Commit synced | 204/1,021/16,779 | 506/3,074/16,364 | 628/2,579/22,531 | 435/2,185/17,362 |
+| Confirmed | 272/1,020/16,789 | 626/3,075/16,350 | 712/2,580/22,042 | 529/2,163/16,697 |
+| Median machine: computing, % | 35 | 48 | 36 | 51 |
+| Kernel; the tunnel's part of it, % | 15; 4 | 19; 5 | 21; 5 | 16; 4 |
+| Taken by the host, %; on the worst machine | 5; 47 | 6; 39 | 7; 49 | 3; 35 |
+| **Idle, %;** on the busiest machine | 40; 3 | **23**; 2 | 31; 2 | **25**; 1 |
+| Sent by the median; the busiest machine, Mbit/s | 84; 227 | 95; 307 | 105; 242 | 82; 491 |
+| The last validators | v005 to v009 in all four, whose machine fell about 15 s behind | | | |
+
+One firm alone had 100,000 rows or 28,000 signatures a second, in one run each. A validator needed up to 1.2 GB.
+
+| Id | This commit | 0.5.0 |
+|---|---|---|
+| F1, p99 | **10.2 and 8.5 s** | 5.1 s |
+| F2, p99 | **2.5 and 18.4 s**; in the second, the load machine of the firms without a node lost 61% | 11.3 s |
+| F3 | No collapse: 64,000 receipts a second from 10 s after the last fault. But the backlog hardly shrank, and the p99 was 34 s | Not run |
+| F5 | **p99 14.5 s.** All 100 voted 26 s after their start | Not run |
+| F8 | At `6a036e6a`: no collapse, and no broken promise in 1.6 million acknowledged rows. But the clients offered only two thirds of their rate, unevenly, so the goodput has no verdict. Restarted validators voted after a median of 4.3 s and **at most 48 s**, wiped ones after at most 7.5 s | Not run |
+
+**What it shows.**
+- Saturated, the chain executes 1.25 to 1.7 times as much as 0.5.0, and still idles for a quarter of the time. A quorum needs the first site, whose slowest machines have no idle time.
+- **F1 is worse than with 0.5.0.** Its quorum is bare, so it waits for a machine that was at 2 to 6% idle. Heights took 2 s while the others returned, against 1 s with 0.5.0. In one pair of runs the voters used 0.32 cores instead of 0.25 before anyone
+  had returned, and received a third more bundle bytes than the blocks held, instead of 6%. Why is untraced; firms that leave their slow nodes, and the faster catch-up, are the suspects. That machine served only 1.8 MB/s of catch-up.
+- **F5 stalled for 5 s before any wiped validator had started:** the quorum then needed a machine that had been behind already. The next heights took up to 7 s.
+- The first run's 7.8 s came from its first 9 s, which executed half of their load and lost three rounds.
+
+**On one machine** of 32 idle EPYC cores, 40 validators were offered 200,000 a second for 12 s, from a seed that nothing was tuned to. The commits alternated, and the host's interference grew from pair to pair, except for the first run.
+
+| | 0.5.0 | This commit |
+|---|---|---|
+| p99, s | 13.4; 3.0; 4.5 | 2.7; 3.2; 4.6 |
+| Executed a second | 115,000; 176,000; 165,000 | 190,000; 176,000; 164,000 |
+| µs of a validator for a transfer | 4.9; 3.2; 3.4 | 3.3; 3.4; 3.5 |
+
+That is no gain. The changes help where machines differ or links matter, and a transfer costs no less than before.
