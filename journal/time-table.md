@@ -70,7 +70,7 @@ An auditor without an own node read a million balances in 10 to 94 s, and four m
 
 These runs measured commit `805e5391`, with [the changes](saturation-on-the-cluster.md) that a first allocation led to. This second one had EPYC cores with AVX-512, and each run had a new chain. Runs of 0.5.0 came between the others.
 
-**The machines were poor.** In each run the hosts took a fifth or more of 3 to 11 validator machines, up to four of them at the first site. One further machine there was saturated at 60,000 a second.
+**The machines were poor.** In each run, except the last three of F1, the hosts took a fifth or more of 3 to 11 validator machines, up to four of them at the first site. One further machine there was saturated at 60,000 a second.
 In most runs they also took 42 to 67% of the load machine of the largest firm. Every model check passed.
 
 Phases are milliseconds after the block's time, as **half / 90% / last** of the validators, of each column's last run. The clocks differed by tens of milliseconds.
@@ -98,15 +98,16 @@ One firm alone had 100,000 rows or 28,000 signatures a second, in one run each. 
 | Id | This commit | 0.5.0 |
 |---|---|---|
 | F1, p99 | **10.2 and 8.5 s** | 5.1 s |
+| F1 again, when the hosts took a fifth or more of 8 to 16 machines. No block was committed for most of the pause, with either release | At `6a036e6a`: **27.6 s** | 4.5% of the rows timed out, with the old SDK and with the new |
 | F2, p99 | **2.5 and 18.4 s**; in the second, the load machine of the firms without a node lost 61% | 11.3 s |
 | F3 | No collapse: 64,000 receipts a second from 10 s after the last fault. But the backlog hardly shrank, and the p99 was 34 s | Not run |
 | F5 | **p99 14.5 s.** All 100 voted 26 s after their start | Not run |
 | F8 | At `6a036e6a`: no collapse, and no broken promise in 1.6 million acknowledged rows. But the clients offered only two thirds of their rate, unevenly, so the goodput has no verdict. Restarted validators voted after a median of 4.3 s and **at most 48 s**, wiped ones after at most 7.5 s | Not run |
 
 **What it shows.**
-- Saturated, the chain executes 1.25 to 1.7 times as much as 0.5.0, and still idles for a quarter of the time. A quorum needs the first site, whose slowest machines have no idle time.
-- **F1 is worse than with 0.5.0.** Its quorum is bare, so it waits for a machine that was at 2 to 6% idle. Heights took 2 s while the others returned, against 1 s with 0.5.0. In one pair of runs the voters used 0.32 cores instead of 0.25 before anyone
-  had returned, and received a third more bundle bytes than the blocks held, instead of 6%. Why is untraced; firms that leave their slow nodes, and the faster catch-up, are the suspects. That machine served only 1.8 MB/s of catch-up.
+- Against one run each, the saturated chain executes 1.25 to 1.7 times as much as 0.5.0, and still idles for a quarter of the time. A quorum needs the first site, whose slowest machines have no idle time.
+- **The first runs of F1 are worse than that of 0.5.0.** Its quorum is bare, so it waits for a machine that was at 2 to 6% idle. Heights took 2 s while the others returned, against 1 s with 0.5.0. In one pair of runs the voters used 0.32 cores instead of 0.25 before anyone
+  had returned, and received a third more bundle bytes than the blocks held, instead of 6%. Why is untraced; firms that leave their slow nodes, and the faster catch-up, are the suspects, and the later runs, which were to separate them, were too disturbed. That machine served only 1.8 MB/s of catch-up.
 - **F5 stalled for 5 s before any wiped validator had started:** the quorum then needed a machine that had been behind already. The next heights took up to 7 s.
 - The first run's 7.8 s came from its first 9 s, which executed half of their load and lost three rounds.
 
