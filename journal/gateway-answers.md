@@ -31,16 +31,32 @@ Refusing every return without `RtrId` would refuse the public CBPR+ sample.
 
 ## Records
 
-A request can differ from the payment in nothing but `OrgnlMsgId` or the creditor, and the gateway has no state.
+A request can differ from the payment in nothing but `OrgnlMsgId`, no outcome has a `MsgId`, and the gateway has no state.
 
-| Option | Verdict |
+The first design recorded only rare facts, as actions: a rejection, a creditor behind the payee, and, from a queue in memory, a missing result. A request was applied unless a record spoke against it.
+So every lost record was a wrong answer, and a message that never arrives has none. Three fixes added records, and each left a gap. The rule is now the reverse: a request is applied only with proof, and a lost record costs a refusal.
+
+Without any record that is impossible, unless requests are refused: the request for a lost message and that for the payment differ only in a value that the chain lacks.
+
+| Where the proof comes from | Verdict |
 |---|---|
-| A new optional field with a digest of both | Rejected: verifiers of 0.5.0 could not read the receipts of an upgraded chain |
-| Put that digest into `message_hash` or `end_to_end_id` | Rejected: payees compare those with the message |
-| Require the amount and the payee in every request | Rejected: it refuses the documented example, although nearly every UETR has one message |
-| Record the `MsgId` of every message | Rejected: a further signature for each ordinary payment, and older payments have no record |
-| Refuse every request that names another firm as creditor | [Tried](bugs/payment-through-intermediary-cannot-be-cancelled.md): a payment through an intermediary could not be recalled |
-| Record only the rare facts: a rejection, [a missing result](bugs/status-request-after-timeout-reports-other-payment.md), and a creditor behind the payee, [before its payment](bugs/lost-creditor-record-blocks-cancellation.md) | Chosen. An ordinary payment costs nothing more |
+| The request alone: require the amount and the payee | Always right, and one of the two ways. By itself it refuses the documented camt.056, and most pacs.028 |
+| A new optional field | Rejected: payees and verifiers of 0.5.0 could not read the outcomes of an upgraded chain |
+| A part of `message_hash` or `end_to_end_id` | Rejected: payees compare those with the message |
+| The low bits of the deadline | Rejected: a waiting row has ten to spare |
+| The gateway's memory | Rejected: a pacs.028 is sent just when a gateway has failed |
+| An action for each message | Rejected: its own signature and 72 times the work of a row, so 10,000 messages a second would take 60% of each block |
+| A failing row for each transaction, queued just before it | Chosen. It shares the payment's batch, signature and block |
 
-A record is a used reference: a cancellation of itself, which has the status `not_found`. It needs no new rule of the ledger, and a repeat stores nothing.
-A rejection has one record with its `MsgId`, so that a request for the first message still works, and one without, for a request that names no message.
+The row's reference is a hash of the chain id, the accounts, the amount, the payment's reference and the `MsgId`. It says what the message would pay, so it is true whether or not that executes,
+and a cover or a rebuilt message has its own. Its asset is one that no account holds. Such rows are half of a gateway's, so as many as it has accepted rows do not count towards a [failing firm](weighted-shares.md).
+
+A rejection keeps a record too, because a corrected message often has the first one's `MsgId`. The queue had also covered such a message while it had no result and its gateway lived; that is given up with the queue.
+A predecessor's reference file has only a hash of a payment's terms, so no record can be derived on a successor, and a request there states both.
+
+Each transaction now takes two rows and two entries of the index. Messages of one payment, 2,000 a second for 13 s, with four validators on three cores of a machine with a load of 100, old and new alternately:
+
+| | Before | After |
+|---|---|---|
+| The gateway's CPU, seconds | 6.9, 5.5, 7.1 | 6.0, 6.8, 7.5 |
+| Added to the p99, ms | 11, -6, 13 | -10, 6, 4 |

@@ -5,5 +5,5 @@
 - **Cause.** Only transactions that had become transfers were recorded as unanswered, and that step needs a recent directory.
 - **Fix.** Every parsed payment message that fails with anything but HTTP 400 is recorded. Its terms come from the last directory, whatever its age. Without one, they are the hash of the message, which only a payment of the same bytes has.
 - **Cost.** Two actions for each such transaction. A message that is recorded once by its hash and once by its accounts counts as two, so a request for it must state the amount and the payee. Not timed.
-- **Still open** as [`unrecorded-message-gets-other-status`](status-request-after-timeout-reports-other-payment.md): a message that an overloaded gateway refuses before parsing it has no record, like one that never arrived.
+- **Later.** [A request now needs proof of its payment](unrecorded-message-gets-other-status.md), which replaced these records.
 - **Test.** `TestRequestAfterServiceUnavailableGetsNoOtherPayment`.

@@ -5,5 +5,5 @@
 - **Cause.** The ledger has neither the `MsgId` nor the creditor of a payment, and a rejection left no trace. A request that stated only those could not be compared, and was applied to whatever had the UETR.
 - **Fix.** A rejection is [recorded on the ledger](../gateway-answers.md#records) before it is answered, by the gateway and by `transfer submit`. So is a creditor behind the payee of a waiting payment. A request that does not state the amount and the payee is compared with those records, and refused if it can mean another transaction. Agents from the agents file, and member ids, are compared too.
 - **Cost.** `AM05` takes one more block and two actions. Such a request takes one more lookup, which needs a current height. Not timed.
-- **Limit.** A message that no gateway has processed leaves no record. A request for it that contradicts nothing means the payment that has its UETR.
+- **Later.** [A request now needs proof of its payment](unrecorded-message-gets-other-status.md), which replaced the record of the creditor.
 - **Test.** `TestGatewayAnswersOnlyAboutThePaymentThatIsNamed`.

@@ -5,5 +5,5 @@
 - **Cause.** Only a proven conflict was recorded, and a missing record read as no other message.
 - **Fix.** A transaction without a result queues records of its `MsgId` and its terms, which are stored when the ledger answers. A request reads the queue and the ledger, and is refused if that `MsgId` had other terms than the payment. The records do not depend on which message executes first.
 - **Cost.** Four actions for each such transaction, 256 at a time. Not timed.
-- **Still open** as `unrecorded-message-gets-other-status`. The queue is lost with its gateway, drops what exceeds its bound, and is unknown to other copies until it is stored. `transfer submit` has none, and 0.5.0 recorded nothing. Closing that needs [a record of every message, or the payee in every request](../gateway-answers.md#records).
-- **Test.** `TestRequestForAMessageThatTimedOutGetsNoOtherPayment`, which also has the expected failure.
+- **Later.** [A request now needs proof of its payment](unrecorded-message-gets-other-status.md), which replaced that queue.
+- **Test.** `TestRequestForAMessageThatTimedOutGetsNoOtherPayment`.

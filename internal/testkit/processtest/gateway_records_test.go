@@ -2,19 +2,20 @@ package processtest
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const gatewayMessagesPath = "/v1/messages"
+const (
+	gatewayMessagesPath = "/v1/messages"
+	// unprovenText is in the answer to a request whose message is not known to have made the payment.
+	unprovenText = "is not known"
+)
 
 // startMessageChain returns a chain on which three firms have BICs, and the sample message, which pays the second.
 func startMessageChain(t *testing.T) (c *consortium, sample string) {
@@ -37,8 +38,7 @@ func (g *gatewayProcess) waitForAnswer(body, part string) {
 
 // formatMessageRequest returns a pacs.028 that states only uetr and the MsgId id.
 func formatMessageRequest(uetr, id string) string {
-	return formatStatusRequest(formatOriginal(uetr,
-		"<OrgnlGrpInf><OrgnlMsgId>"+id+"</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"))
+	return formatStatusRequest(formatOriginal(uetr, formatMessageID(id)))
 }
 
 func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
@@ -65,13 +65,17 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v002", "v003"))
 
 	restarted := startGateway(t, c.Directory, "firm00")
-	restarted.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "NOTPROVIDED"), "which had no result")
-	restarted.waitForAnswer(formatMessageRequest(sharedUETR, "MSG-1"), "which had no result")
-	restarted.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "MSG-1"), "<TxSts>ACCC<")
-	// Each sender knows the terms of the payment, whether their record is queued or stored.
-	for _, g := range []*gatewayProcess{first, second} {
-		g.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "NOTPROVIDED"), "which had no result")
-		g.waitForAnswer(formatMessageRequest(sharedUETR, "MSG-1"), "which had no result")
+	const amount = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt>`
+	formatPayeeRequest := func(bic string) string {
+		return formatStatusRequest(formatOriginal(sharedUETR, formatMessageID("MSG-1")+amount+"<InstdAgt><FinInstnId><BICFI>"+bic+"</BICFI></FinInstnId></InstdAgt>"))
+	}
+	for _, g := range []*gatewayProcess{restarted, first, second} {
+		g.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "MSG-1"), "<TxSts>ACCC<")
+		g.expectAnswer(gatewayMessagesPath, formatMessageRequest(gatewaySampleUETR, "NOTPROVIDED"), "<TxSts>PDNG<", unprovenText)
+		g.expectAnswer(gatewayMessagesPath, formatMessageRequest(gatewaySampleUETR, "OTHER"), "<TxSts>PDNG<", unprovenText)
+		// Only the payee tells the two messages with one MsgId apart.
+		g.expectAnswer(gatewayMessagesPath, formatPayeeRequest("CCCCDEFF"), "<TxSts>PDNG<", "is addressed to")
+		g.expectAnswer(gatewayMessagesPath, formatPayeeRequest("BBBBUS33"), "<TxSts>ACCC<")
 	}
 }
 
@@ -96,7 +100,7 @@ func TestRequestAfterServiceUnavailableGetsNoOtherPayment(t *testing.T) {
 	restarted := startGateway(t, c.Directory, "firm00")
 	for uetr, sender := range map[string]*gatewayProcess{gatewaySampleUETR: stale, secondUETR: unused} {
 		for _, g := range []*gatewayProcess{sender, restarted} {
-			g.waitForAnswer(formatMessageRequest(uetr, "OTHER"), "which had no result")
+			g.waitForAnswer(formatMessageRequest(uetr, "OTHER"), unprovenText)
 			g.waitForAnswer(formatMessageRequest(uetr, "MSG-1"), "<TxSts>ACCC<")
 		}
 	}
@@ -123,37 +127,36 @@ func TestRequestForAMessageThatTimedOutGetsNoOtherPayment(t *testing.T) {
 		t.Errorf("the message for another payee has the status of the payment: %s", answer)
 	}
 	restarted := startGateway(t, c.Directory, "firm00")
-	restarted.waitForAnswer(formatRequest("OTHER"), "which had no result")
+	restarted.waitForAnswer(formatRequest("OTHER"), unprovenText)
 	// A message that has paid after its timeout has its status.
 	surviving.waitForAnswer(delayed.Replace(sample), "<TxSts>ACCC<")
 	surviving.waitForAnswer(delayed.Replace(formatRequest("MSG-1")), "<TxSts>ACCC<")
 
-	var violation error
-	if strings.Contains(restarted.expectAnswer(gatewayMessagesPath, formatRequest("LOST")), "<TxSts>ACCC<") {
-		violation = errors.New("the message for another payee, whose gateway was killed, has the status of the payment")
+	for _, id := range []string{"LOST", "NEVER-SENT", ""} {
+		restarted.expectAnswer(gatewayMessagesPath, formatRequest(id), "<TxSts>PDNG<", unprovenText)
 	}
-	knownissue.ExpectFailure(t, "unrecorded-message-gets-other-status", violation)
 }
 
-// No failure of the sender can then leave a payment without its record.
-func TestCreditorIsRecordedBeforeItsPayment(t *testing.T) {
+// No failure of the sender can then leave a payment without its record, and no reader takes a record for a payment.
+func TestMessageIsRecordedBeforeItsPayment(t *testing.T) {
 	c, sample := startMessageChain(t)
 	g, sample := startGateway(t, c.Directory, "firm00"), strings.Replace(sample, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF", 1)
-	findHeight := func(reference string) (height int) {
-		position := regexp.MustCompile(`"position":"(\d+)`).FindStringSubmatch(g.expectAnswer("/v1/payments?reference="+reference, "", "position"))
-		if position == nil {
-			t.FailNow()
-		}
-		_, _ = fmt.Sscan(position[1], &height) // The pattern matches only digits.
-		return height
+	findPosition := func(reference string) (position types.Position) {
+		_, _ = fmt.Sscanf(findText(t, `"position":"(\d+:\d+)`, g.expectAnswer("/v1/payments?reference="+reference, "", "position")), "%d:%d", &position.Height, &position.Index) // The pattern matches only digits.
+		return position
 	}
 	fileUETR := gatewaySampleUETR[:24] + "000000000001"
 	g.expectAnswer(gatewayMessagesPath, sample, "<TxSts>ACCC<")
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "message.xml", strings.Replace(sample, gatewaySampleUETR, fileUETR, 1)))
+	chainID := c.Genesis.GetChainID()
 	for _, uetr := range []string{gatewaySampleUETR, fileUETR} {
-		digest := sha256.Sum256([]byte(uetr + "\x00CCCCDEFFXXX\x00101/201/125000"))
-		if recordHeight, paymentHeight := findHeight(fmt.Sprintf("uetr-creditor/%x", digest[:16])), findHeight(uetr); recordHeight >= paymentHeight {
-			t.Errorf("the record of %s has height %d, expected one below the payment's %d", uetr, recordHeight, paymentHeight)
+		digest := sha256.Sum256(fmt.Appendf(chainID[:], "101/201/125000\x00%s\x00MSG-1", uetr))
+		if record, payment := findPosition(fmt.Sprintf("uetr-terms/%x", digest[:16])), findPosition(uetr); record.Compare(payment) >= 0 {
+			t.Errorf("the record of %s is at %v, expected a position before the payment's %v", uetr, record, payment)
 		}
+		g.expectAnswer(gatewayMessagesPath, formatMessageRequest(uetr, "MSG-1"), "<TxSts>ACCC<")
+	}
+	if feed := c.runOnline(0, "feed --firm firm00 --unbooked"); !strings.Contains(feed, fileUETR) || strings.Contains(feed, "uetr-") {
+		t.Errorf("the feed is %s, expected the payments and no record", feed)
 	}
 }

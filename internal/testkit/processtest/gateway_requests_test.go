@@ -29,6 +29,10 @@ func formatOriginal(uetr, elements string) string {
 	return "<TxInf><OrgnlUETR>" + uetr + "</OrgnlUETR>" + elements + "</TxInf>"
 }
 
+func formatMessageID(id string) string {
+	return "<OrgnlGrpInf><OrgnlMsgId>" + id + "</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
+}
+
 func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	t.Parallel()
 	options := devnettest.NewInitOptions(t, 4)
@@ -50,22 +54,24 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	// All but the first of these payments wait for funds.
 	const paymentCount = 300
 	transaction := sample[strings.Index(sample, "<CdtTrfTxInf>"):strings.Index(sample, "</FICdtTrf>")]
-	payments, originals := transaction, formatOriginal(gatewaySampleUETR, "")+formatOriginal(getUETR(0), "")
+	firstID := formatMessageID("MSG-1")
+	payments, originals := transaction, formatOriginal(gatewaySampleUETR, firstID)+formatOriginal(getUETR(0), firstID)
 	for index := 1; index < paymentCount; index++ {
 		payments += strings.NewReplacer(gatewaySampleUETR, getUETR(index), "1250.00", "9000000").Replace(transaction)
-		originals += formatOriginal(getUETR(index), "")
+		originals += formatOriginal(getUETR(index), firstID)
 	}
 	expiry := "<XpryDtTm>" + time.Now().Add(time.Hour).Format(time.RFC3339) + "</XpryDtTm>"
 	expectCount(g.expectAnswer(path, strings.NewReplacer(transaction, payments, "<NbOfTxs>1", fmt.Sprint(expiry, "<NbOfTxs>", paymentCount)).Replace(sample), "ACCC"), "waiting for funds", paymentCount-1)
 
 	otherAmount, otherID := `<OrgnlTxRef><IntrBkSttlmAmt Ccy="USD">7</IntrBkSttlmAmt></OrgnlTxRef>`, "<OrgnlEndToEndId>OTHER</OrgnlEndToEndId>"
 	sameTerms := `<OrgnlEndToEndId>INV-1001</OrgnlEndToEndId><OrgnlTxRef><IntrBkSttlmAmt Ccy="USD">1250</IntrBkSttlmAmt></OrgnlTxRef>`
-	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, sameTerms)), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, firstID+sameTerms)), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, sameTerms)), "<TxSts>PDNG<", "OrgnlMsgId is missing")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherAmount)), "<TxSts>RJCT<", "AM05")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherID)), "<TxSts>PDNG<", "INV-1001")
 	const payee, otherPayee = "<InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>", "<OrgnlTxRef><CdtrAgt><FinInstnId><BICFI>CCCCDEFF</BICFI></FinInstnId></CdtrAgt></OrgnlTxRef>"
-	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherPayee)), "<TxSts>PDNG<", "CCCCDEFFXXX")
-	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, payee+otherPayee)), "<TxSts>ACCC<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, otherPayee)), "<TxSts>PDNG<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, firstID+payee+otherPayee)), "<TxSts>ACCC<")
 	g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), "<Assgne><Agt><FinInstnId><BICFI>CCCCDEFF</BICFI></FinInstnId></Agt></Assgne>")), "other_payment")
 	expectCount(g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(1), otherAmount)+formatOriginal(getUETR(2), otherID)), "<Conf>RJCR<"), "other_payment", 2)
 
@@ -82,21 +88,17 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 		g.expectAnswer(path, formatCancellation(formatOriginal(getUETR(paymentCount+index), elements)), expected...)
 	}
 	g.expectAnswer(path, formatWaitingPayment(0), "waiting for funds")
-	expectCancellation(0, otherPayee, "other_payment", "CCCCDEFFXXX")
+	expectCancellation(0, otherPayee, "other_payment")
 	// That firm is the creditor of this payment, behind its payee.
 	g.expectAnswer(path, formatWaitingPayment(1, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF"), "waiting for funds")
-	expectCancellation(1, otherPayee, "<TxCxlSts>ACCR<")
+	expectCancellation(1, firstID+otherPayee, "<TxCxlSts>ACCR<")
 
-	// A payment that settles at once has that record too.
 	g.expectAnswer(path, strings.Replace(formatWaitingPayment(3, "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF"), "9000000", "5", 1), "<TxSts>ACCC<")
-	g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+3), otherPayee)), "<TxSts>ACCC<")
-	expectCancellation(3, otherPayee, "<Prtry>settled<")
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+3), firstID+otherPayee)), "<TxSts>ACCC<")
+	expectCancellation(3, firstID+otherPayee, "<Prtry>settled<")
 
 	// A second message for another payee is rejected, by a gateway or as a file. Another gateway gets the requests.
 	devnettest.Run(t, 0, "account", "set-default", "301", "--firm", "firm02", "--devnet", cluster.Directory)
-	formatMessageID := func(id string) string {
-		return "<OrgnlGrpInf><OrgnlMsgId>" + id + "</OrgnlMsgId><OrgnlMsgNmId>pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
-	}
 	const amount, assignee = `<OrgnlIntrBkSttlmAmt Ccy="USD">9000000</OrgnlIntrBkSttlmAmt>`, "<Assgne><Agt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></Agt></Assgne>"
 	startGateway(t, cluster.Directory, "firm00").expectAnswer(path, formatWaitingPayment(0, "MSG-1", "MSG-2", "BBBBUS33", "CCCCDEFF"), "AM05")
 	g.expectAnswer(path, formatWaitingPayment(2), "waiting for funds")
@@ -105,7 +107,7 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	devnettest.Run(t, 1, "transfer", "submit", filePath, "--devnet", cluster.Directory)
 	for index, firstPayment := range map[int]string{0: formatMessageID("MSG-1"), 2: amount + assignee} {
 		for _, elements := range []string{"", amount, assignee, formatMessageID("MSG-2") + amount, formatMessageID("NONREF")} {
-			expectCancellation(index, elements, "other_payment", "rejected")
+			expectCancellation(index, elements, "other_payment")
 		}
 		g.expectAnswer(path, formatStatusRequest(formatOriginal(getUETR(paymentCount+index), formatMessageID("MSG-2"))), "<TxSts>PDNG<", "rejected")
 		request := formatCancellation(formatOriginal(getUETR(paymentCount+index), amount+strings.Replace(assignee, "BBBBUS33", "CCCCDEFF", 1)))
@@ -130,7 +132,7 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 	waitingReturn := strings.NewReplacer("<OrgnlEndToEndId>INV-1001</OrgnlEndToEndId>", "<RtrId>R?1</RtrId>", "1250.00", "9000000", "<NbOfTxs>", expiry+"<NbOfTxs>").Replace(unnamedReturn)
 	g.expectAnswer(path, waitingReturn, "waiting for funds")
 	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR,
-		"<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>R?1</OrgnlTxId>"+otherID+otherPayee)), "<TxCxlSts>ACCR<")
+		"<OrgnlGrpInf><OrgnlMsgId>MSG-1</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>R?1</OrgnlTxId>"+otherID+otherPayee)), "<TxCxlSts>ACCR<")
 
 	devnettest.Run(t, 3, "instruction", "post", "201:101:1.00:USD", "--deadline", "1h", "--firm", "firm00", "--reference", "POST", "--devnet", cluster.Directory)
 	g.expectAnswer("/v1/payments?reference=POST", "", "202 Accepted", `"status":"pending"`)

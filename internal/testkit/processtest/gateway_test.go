@@ -121,7 +121,9 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 	payer.expectAnswer(messagesPath, editSample("pacs.009", "pacs.008", "FICdtTrf", "FIToFICstmrCdtTrf"), "<TxSts>ACCC<")
 	payer.expectAnswer(messagesPath, editSample("MSG-1", "MSG-2"), "<TxSts>ACCC<")
 	payer.expectAnswer(messagesPath, editSample("MSG-1", "MSG-3", "1250.00", "1250.01"), "<TxSts>RJCT<", "AM05", "already used")
-	payer.expectAnswer(messagesPath, statusRequest, "<TxSts>PDNG<", "rejected")
+	payer.expectAnswer(messagesPath, strings.Replace(statusRequest, "</GrpHdr>", "</GrpHdr>"+formatMessageID("MSG-3"), 1), "<TxSts>PDNG<", "rejected")
+	payer.expectAnswer(messagesPath, strings.Replace(statusRequest, "</GrpHdr>", "</GrpHdr>"+formatMessageID("MSG-2"), 1), "<TxSts>ACCC<")
+	payer.expectAnswer(messagesPath, statusRequest, "<TxSts>PDNG<")
 	const firstMessage = "</GrpHdr><OrgnlGrpInf><OrgnlMsgId>MSG-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
 	payer.expectAnswer(messagesPath, strings.Replace(statusRequest, "</GrpHdr>", firstMessage, 1), "<TxSts>ACCC<", `Ccy="USD">1250.00<`)
 	devnettest.Run(t, 0, "transfer", "submit", gatewaySamplePath, "--agents", gatewayAgentsPath, "--devnet", cluster.Directory)
@@ -165,6 +167,8 @@ func TestGatewaySettlesEachUETROnce(t *testing.T) {
 	devnettest.Run(t, 0, "account", "set-default", "202", "--firm", "firm01", "--devnet", cluster.Directory)
 	payer = startGateway(t, cluster.Directory, "firm00")
 	payer.expectAnswer(messagesPath, string(sample), "<TxSts>ACCC<")
+	payer.expectAnswer(messagesPath, editSample("MSG-1", "MSG-4"), "<TxSts>ACCC<")
+	payer.expectAnswer(messagesPath, formatMessageRequest(gatewaySampleUETR, "MSG-4"), "<TxSts>ACCC<")
 	payer.expectAnswer(messagesPath, editSample("1250.00", "1250.01"), "<TxSts>RJCT<", "AM05")
 	devnettest.Run(t, 0, "transfer", "submit", gatewaySamplePath, "--devnet", cluster.Directory)
 }

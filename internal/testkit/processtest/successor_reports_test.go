@@ -14,6 +14,14 @@ func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
 	c.runOnline(0, "transfer submit %s --agents %s", gatewaySamplePath, gatewayAgentsPath)
 	const failedUETR = "3f2b8c1e-5d47-4a90-b6e3-000000000001"
 	c.runOnline(1, "transfer submit %s", writeTemporaryFile(t, "unfunded.csv", paymentHeader+"101,201,9000000.00,USD,"+failedUETR+",\n"))
+	content, err := os.ReadFile(gatewaySamplePath)
+	requireNoError(t, err)
+	sample, waitingUETR := string(content), gatewaySampleUETR[:24]+"000000000002"
+	intermediaryPayment := strings.NewReplacer(gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000003", "<Cdtr><FinInstnId><BICFI>BBBBUS33", "<Cdtr><FinInstnId><BICFI>CCCCDEFF").Replace(sample)
+	waitingPayment := strings.NewReplacer(gatewaySampleUETR, waitingUETR, "1250.00", "9000000",
+		"<NbOfTxs>", "<XpryDtTm>"+time.Now().Add(time.Hour).Format(time.RFC3339)+"</XpryDtTm><NbOfTxs>").Replace(sample)
+	c.runOnline(0, "transfer submit %s --agents %s", writeTemporaryFile(t, "intermediary.xml", intermediaryPayment), gatewayAgentsPath)
+	c.runOnline(3, "transfer submit %s --agents %s", writeTemporaryFile(t, "waiting.xml", waitingPayment), gatewayAgentsPath)
 	height := c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
 	genesisPath, _ := c.foundSuccessor("--height " + height)
@@ -24,10 +32,8 @@ func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
 	runCommand(t, 0, "feed --firm firm00 --cursor %s --config %s", findText(t, `Next cursor: (\S+)`, runCommand(t, 0, "feed --firm firm00 --config %s", configPath)), configPath)
 	expectText(t, runCommand(t, 1, "account statement 101 --start %s --config %s", start, configPath), "earlier chain")
 
-	content, err := os.ReadFile(gatewaySamplePath)
-	requireNoError(t, err)
 	const path = "/v1/messages"
-	g, sample := startConfiguredGateway(t, "--config", configPath, "--agents", gatewayAgentsPath), string(content)
+	g := startConfiguredGateway(t, "--config", configPath, "--agents", gatewayAgentsPath)
 	g.expectAnswer("/v1/statement?account=101&start="+start, "", "400 Bad", "earlier chain")
 	g.expectAnswer("/v1/notifications?cursor=1:0", "", "400 Bad")
 	findText(t, `<NtryRef>([0-9a-f]{8}):\d+:\d+:D<`, g.expectAnswer("/v1/statement?account=101", "", "200 OK"))
@@ -35,9 +41,18 @@ func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
 	g.expectAnswer(path, strings.Replace(sample, "1250.00", "1250.01", 1), "<TxSts>PDNG<", "on an earlier chain with other accounts")
 	conflict := writeTemporaryFile(t, "conflict.csv", paymentHeader+"101,301,1.00,USD,"+gatewaySampleUETR+",\n")
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", conflict, configPath), "this row has not executed")
-	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, "")), "<TxSts>ACCC<")
+	const terms = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt><Assgne><Agt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></Agt></Assgne>`
+	g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, terms)), "<TxSts>ACCC<")
+	for _, elements := range []string{"", formatMessageID("MSG-2"), strings.Replace(terms, "1250", "700", 1), strings.Replace(terms, "BBBBUS33", "CCCCDEFF", 1)} {
+		g.expectAnswer(path, formatStatusRequest(formatOriginal(gatewaySampleUETR, elements)), "<TxSts>PDNG<", "earlier chain")
+		g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR, elements)), "<Prtry>other_payment<")
+	}
+	// The records of the earlier chain are stored again, and decide no payment's status.
+	g.expectAnswer(path, intermediaryPayment, "<TxSts>ACCC<")
+	g.expectAnswer(path, waitingPayment, "waiting for funds")
+	g.expectAnswer(path, formatCancellation(formatOriginal(waitingUETR, formatMessageID("MSG-1"))), "<TxCxlSts>ACCR<")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(failedUETR, "")), "<TxSts>RJCT<", "AM04")
-	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR, "")), "<TxCxlSts>RJCR<", "<Prtry>settled<")
+	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR, terms)), "<TxCxlSts>RJCR<", "<Prtry>settled<")
 	g.expectAnswer("/v1/payments?reference="+failedUETR, "", "200 OK", `"status":"insufficient_funds"`)
 	g.expectAnswer("/v1/receipt?reference="+gatewaySampleUETR, "", "404 Not", "earlier chain")
 }

@@ -68,7 +68,7 @@ type gateway struct {
 	readFeed  func(context.Context, client.FeedRequest) (*client.FeedPage, error)
 	keyProbe  keyProbe
 	directory directoryCache
-	records   recordQueue
+	recorder  *iso20022.Recorder
 	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
 }
@@ -113,7 +113,7 @@ func NewHandler(config Config) http.Handler {
 	g, mux := &gateway{
 		Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer),
 		parseBudget: semaphore.NewWeighted(maxParsedBytes), reportSlots: semaphore.NewWeighted(maxLargeReports), feedSlots: semaphore.NewWeighted(maxFeedReads),
-		chainTag: newChainTag(config.Genesis), readFeed: config.Client.ReadFeed,
+		chainTag: newChainTag(config.Genesis), readFeed: config.Client.ReadFeed, recorder: iso20022.NewRecorder(config.Client, config.Genesis),
 	}, http.NewServeMux()
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {

@@ -50,7 +50,7 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 		if err != nil {
 			return response{}, err
 		}
-		payments := message.FindPayments(ctx, g.Client, g.Firm, directory, g.records.findRecord)
+		payments := g.recorder.FindPayments(ctx, message, g.Firm, directory)
 		if message.Purpose == iso20022.StatusPurpose {
 			answer.body = message.EncodeStatusReport(payments, time.Now())
 		} else {

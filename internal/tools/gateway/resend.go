@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -25,58 +24,34 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 		transfers, err = g.restoreTransfers(ctx, message)
 	}
 	if err != nil {
-		if !isBadRequest(err) {
-			g.queueUnsentMessage(message)
-		}
 		return nil, err
 	}
-	directory := &g.directory.latest.Load().Directory // prepareTransfers has fetched it.
-	results := g.executeMessage(ctx, message, directory, transfers)
-	for index := range results {
-		if results[index].Status == client.StatusUnknown {
-			g.queueRecords(message.ListUnansweredRecords(index, &transfers[index]))
-		}
+	transactions := make([]*iso20022.Transaction, len(transfers))
+	for index := range transactions {
+		transactions[index] = &message.Transactions[index]
 	}
+	results := g.settleTransactions(ctx, transactions, transfers)
+	g.resolveConflicts(ctx, transactions, transfers, results)
+	for index := range results {
+		results[index] = iso20022.CheckReturnIdentity(&transfers[index], results[index])
+	}
+	directory := &g.directory.latest.Load().Directory                     // prepareTransfers has fetched it.
+	_ = g.recorder.WriteConflictRecords(ctx, message, directory, results) // Each result has its own error.
 	return results, nil
+}
+
+// settleTransactions settles the transfer of each of transactions. Their records are queued first, so no disconnect leaves a payment without one.
+func (g *gateway) settleTransactions(ctx context.Context, transactions []*iso20022.Transaction, transfers []types.Transfer) []client.Result {
+	rows := make([]types.Transfer, len(transfers), 2*len(transfers))
+	for index := range transfers {
+		rows[index] = g.recorder.NewTermsRecord(transactions[index], &transfers[index])
+	}
+	return g.settleTransfers(ctx, append(rows, transfers...), true)[len(transfers):]
 }
 
 func isBadRequest(err error) bool {
 	refusal, isRefusal := errors.AsType[*requestError](err)
 	return isRefusal && refusal.statusCode == http.StatusBadRequest
-}
-
-// queueUnsentMessage records that no transaction of message had a result. It pays nothing, so a directory of any age serves.
-func (g *gateway) queueUnsentMessage(message *iso20022.Message) {
-	var payments []firstuse.Payment
-	if latest := g.directory.latest.Load(); latest != nil {
-		payments, _ = message.ListPayments(&latest.Directory, time.Time{}) // After an error, all accounts count as unknown.
-	}
-	for index := range message.Transactions {
-		var transfer *types.Transfer
-		if index < len(payments) && payments[index].NameErr == nil {
-			transfer = &payments[index].Transfer
-		}
-		g.queueRecords(message.ListUnansweredRecords(index, transfer))
-	}
-}
-
-// executeMessage settles the transfers of message, between the records that precede and follow them.
-func (g *gateway) executeMessage(ctx context.Context, message *iso20022.Message, directory *iso20022.Directory, transfers []types.Transfer) []client.Result {
-	signer, _ := g.Client.GetSigner(g.Firm)
-	var records []string
-	for index := range transfers {
-		records = append(records, message.ListCreditorRecords(index, directory, signer.Firm, &transfers[index])...)
-	}
-	if err := iso20022.StoreRecords(ctx, g.Client, g.Firm, records); err != nil {
-		return slices.Repeat([]client.Result{{Status: client.StatusUnknown, Err: fmt.Errorf("not sent: record the creditors: %w", err)}}, len(transfers))
-	}
-	results := g.settleTransfers(ctx, transfers, true)
-	g.resolveConflicts(ctx, transfers, results)
-	for index := range results {
-		results[index] = iso20022.CheckReturnIdentity(&transfers[index], results[index])
-	}
-	_ = message.WriteConflictRecords(ctx, g.Client, directory, results) // Each result has its own error.
-	return results
 }
 
 // restoreTransfers is prepareTransfers, with the earlier accounts for each transaction that was executed.
@@ -106,7 +81,7 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 }
 
 // resolveConflicts replaces each conflict in results that is only one of accounts by the result of the repeat.
-func (g *gateway) resolveConflicts(ctx context.Context, transfers []types.Transfer, results []client.Result) {
+func (g *gateway) resolveConflicts(ctx context.Context, transactions []*iso20022.Transaction, transfers []types.Transfer, results []client.Result) {
 	var payments []firstuse.Payment
 	var indexes []int
 	for index := range results {
@@ -119,16 +94,18 @@ func (g *gateway) resolveConflicts(ctx context.Context, transfers []types.Transf
 	}
 	err := firstuse.RestoreAccounts(ctx, g.Client, g.Firm, payments)
 	var repeats []types.Transfer
+	var repeatTransactions []*iso20022.Transaction
 	var repeatIndexes []int
 	for offset, index := range indexes {
 		if lookupErr := cmp.Or(err, payments[offset].LookupErr); lookupErr != nil {
 			results[index] = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("compare the first use of the reference: %w", lookupErr)}
 		} else if payments[offset].Transfer != transfers[index] {
 			repeats, repeatIndexes = append(repeats, payments[offset].Transfer), append(repeatIndexes, index)
+			repeatTransactions = append(repeatTransactions, transactions[index])
 		}
 	}
 	if len(repeats) > 0 {
-		for offset, result := range g.settleTransfers(ctx, repeats, true) {
+		for offset, result := range g.settleTransactions(ctx, repeatTransactions, repeats) {
 			results[repeatIndexes[offset]] = result
 		}
 	}

@@ -54,8 +54,7 @@ func (r *messageReader) readCancellationRequest(message *Message) {
 		r.recordRefusal(r.root, "Assgnmt/Id is missing")
 	}
 	message.assigner, message.assignee = r.readParty(r.findElement(assignment, "Assgnr")), r.readParty(r.findElement(assignment, "Assgne"))
-	message.assigneeName = cmp.Or(r.listAgentNames(assignment, "Assgne/Agt")...)
-	var messageDefaults Transaction
+	messageDefaults := Transaction{assignees: r.listAgentNames(assignment, "Assgne/Agt")}
 	r.readInvestigation(r.root, &messageDefaults)
 	for _, underlying := range r.root.listChildren("Undrlyg") {
 		defaults, group := messageDefaults, r.findElement(underlying, "OrgnlGrpInfAndCxl")

@@ -21,12 +21,10 @@ func FindEarlierStatus(result *client.Result) (status types.Status, isFound bool
 }
 
 // convertEarlierStatus is convertResult for the result of FindEarlierStatus.
-func (t *Transaction) convertEarlierStatus(status types.Status, purpose Purpose) (code, reason, detail string) {
+func (t *Transaction) convertEarlierStatus(status types.Status) (code, reason, detail string) {
 	switch {
 	case status != types.StatusSettled:
 		return "RJCT", reasonCodes[status], status.String() + " on an earlier chain"
-	case purpose == StatusPurpose && t.amount != "":
-		return "PDNG", "", "the UETR has settled on an earlier chain, and only a resend of the payment can be compared with that; send it again"
 	case lacksReturnID(t.Reference):
 		return "PDNG", "", "a return without RtrId has settled on an earlier chain; if this is a further return, give it an RtrId"
 	}

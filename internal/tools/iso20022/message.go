@@ -64,8 +64,6 @@ type Message struct {
 	hash types.Hash
 	// assigner and assignee are the parties of a request.
 	assigner, assignee party
-	// assigneeName is the agent to which a request is addressed, as the directory names it, or empty.
-	assigneeName string
 }
 
 // Transaction is one payment, return or request of a message.
@@ -85,8 +83,8 @@ type Transaction struct {
 	// date is IntrBkSttlmDt, and deadline the earliest of the expiry and the times of SttlmTmReq. Either may be zero.
 	date     string
 	deadline time.Time
-	// assignees are the agents to which the transaction of a request is addressed, and creditors those that are its creditor or that one's agent.
-	assignees, creditors []string
+	// assignees are the agents to which the transaction of a request is addressed.
+	assignees []string
 	// investigation is the case of a cancellation request, or zero.
 	investigation investigation
 }
@@ -197,7 +195,7 @@ func (r *messageReader) readTransactions(message *Message) {
 	var defaults Transaction
 	if r.purpose == StatusPurpose {
 		r.readOriginalMessage(r.findElement(r.root, "OrgnlGrpInf"), &defaults)
-		message.assigneeName = cmp.Or(r.listAgentNames(r.header, "InstdAgt")...)
+		defaults.assignees = r.listAgentNames(r.header, "InstdAgt")
 	} else {
 		defaults.originalID, defaults.originalDefinition = message.ID, message.Definition
 		r.checkSettlementMethod()
@@ -264,8 +262,9 @@ func (r *messageReader) readRequest(e *element, transaction *Transaction) {
 	if r.readOriginalMessage(r.findElement(e, "OrgnlGrpInf"), transaction); strings.HasPrefix(strings.ToLower(transaction.originalDefinition), returnType) {
 		transaction.Reference = getReturnReference(transaction.uetr, transaction.transactionID)
 	}
-	transaction.assignees = r.listAgentNames(e, "InstdAgt", "Assgne/Agt")
-	transaction.creditors = r.listAgentNames(r.findElement(e, "OrgnlTxRef"), "CdtrAgt", "Cdtr/Agt")
+	if assignees := r.listAgentNames(e, "InstdAgt", "Assgne/Agt"); len(assignees) > 0 { // The header has only the default.
+		transaction.assignees = assignees
+	}
 	for _, path := range []string{"OrgnlTxRef/IntrBkSttlmAmt", "OrgnlIntrBkSttlmAmt"} {
 		if r.findElement(e, path) != nil {
 			transaction.amount, transaction.currency = r.readAmount(e, path)
@@ -282,8 +281,6 @@ func (r *messageReader) readPayment(e *element, transaction *Transaction) {
 		r.recordRefusal(e, "InstgAgt or InstdAgt is missing, here and in GrpHdr; they select the debit and the credit account")
 	}
 	r.readDeadlines(e, transaction)
-	// These agents select no account, so another reader takes the refusal of a malformed one.
-	transaction.creditors = new(messageReader).listAgentNames(e, "CdtrAgt", "Cdtr")
 	transaction.amount, transaction.currency = r.readAmount(e, r.amount)
 	if !currencyPattern.MatchString(transaction.currency) {
 		r.recordRefusal(e, "Ccy of %s is %.20q, expected a currency of three upper-case letters", r.amount, transaction.currency)

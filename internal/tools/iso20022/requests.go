@@ -1,138 +1,118 @@
 package iso20022
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// recordCheck is a condition on records, under which the transaction at index of a request means the payment that has its UETR.
-type recordCheck struct {
-	index int
-	// refusal applies if the record trigger is used and the record exemption is not. An empty trigger counts as used, and an empty exemption does not.
-	trigger, exemption string
-	refusal            error
-	// paymentTerms, unless it is nil, limits the refusal to a trigger whose Terms are none of these.
-	paymentTerms []string
-}
-
-// FindPayments returns the result of the firm's payment that each transaction of the request m describes. That is a
-// refusal if the transaction describes another payment than the one that has its UETR, or if it may.
-// findQueued returns the Terms of a record that is yet to be stored.
-func (m *Message) FindPayments(ctx context.Context, c *client.Client, firm string, directory *Directory, findQueued func(reference string) (terms string, isQueued bool)) []client.Result {
+// FindPayments returns the result of the firm's payment that each transaction of the request m names. That is a refusal
+// unless the transaction is proven to have the amount and the payee of the payment that has its UETR: it states both,
+// or the ledger has a termsRecord of them for its MsgId. So a message that has left no trace gets no other one's result.
+func (r *Recorder) FindPayments(ctx context.Context, m *Message, firm string, directory *Directory) []client.Result {
 	references := make([]string, len(m.Transactions))
 	for index := range references {
 		references[index] = m.Transactions[index].Reference
 	}
-	payments := c.GetTransfers(ctx, firm, references)
-	var checks []recordCheck
-	for index := range payments {
-		if outcome := payments[index].GetOutcome(); outcome != nil && outcome.Action == nil {
-			ownChecks, err := m.compareTransaction(index, outcome, directory)
-			if checks = append(checks, ownChecks...); err != nil {
-				refusePayment(&payments[index], err)
-			}
-		}
-	}
+	payments := r.client.GetTransfers(ctx, firm, references)
+	var unprovenIndexes []int
 	var queries []types.Transfer
-	for _, check := range checks {
-		// A record leaves the queue after it is stored, so the queue is read first.
-		if terms, isQueued := findQueued(check.trigger); isQueued && !slices.Contains(check.paymentTerms, terms) && payments[check.index].HasReceipt() {
-			refusePayment(&payments[check.index], check.refusal)
-		}
-		for _, reference := range []string{check.trigger, check.exemption} {
-			if reference != "" {
-				queries = append(queries, types.Transfer{Reference: reference})
-			}
+	for index := range payments {
+		t, payment := &m.Transactions[index], &payments[index]
+		if status, isEarlier := FindEarlierStatus(payment); isEarlier && status == types.StatusSettled && !r.isEarlierPayment(t, firm, directory) {
+			*payment = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w: the UETR has settled on an earlier chain, and the request does not state "+
+				"the amount and the InstdAgt of that payment; state both, or send the payment again", errUncertainIdentity)}
+		} else if used := payment.GetOutcome(); used == nil || used.Action != nil {
+			continue
+		} else if isProven, err := t.compareOutcome(used, m.Purpose, directory); err != nil {
+			refusePayment(payment, err)
+		} else if !isProven {
+			unprovenIndexes = append(unprovenIndexes, index)
+			queries = append(queries, r.newRecord(termsRecord, t, &used.Transfer), r.newRecord(conflictRecord, t, &used.Transfer))
 		}
 	}
-	isRecorded := map[string]bool{}
-	isUsed, err := c.CheckUses(ctx, firm, queries)
-	for offset := range isUsed {
-		isRecorded[queries[offset].Reference] = isUsed[offset]
-	}
-	var termsChecks []recordCheck
-	for _, check := range checks {
-		switch {
-		case !payments[check.index].HasReceipt():
+	isRecorded, err := r.client.CheckUses(ctx, firm, queries)
+	for offset, index := range unprovenIndexes {
+		switch payment := &payments[index]; {
 		case err != nil:
-			payments[check.index] = newLookupFailure(err)
-		case check.paymentTerms != nil && isRecorded[check.trigger]:
-			termsChecks = append(termsChecks, check)
-		case (check.trigger == "" || isRecorded[check.trigger]) && !isRecorded[check.exemption]:
-			refusePayment(&payments[check.index], check.refusal)
+			*payment = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("look up the message of OrgnlMsgId: %w", err)}
+		case isRecorded[2*offset+1]:
+			refuseUnprovenPayment(payment, "a message with its OrgnlMsgId was rejected because its UETR was used")
+		case !isRecorded[2*offset] || isPlaceholder(m.Transactions[index].originalID):
+			refuseUnprovenPayment(payment, "its OrgnlMsgId is missing, or is not known to have made the payment with its UETR")
 		}
-	}
-	if len(termsChecks) > 0 {
-		compareRecordedTerms(ctx, c, firm, termsChecks, payments)
 	}
 	return payments
 }
 
-// compareRecordedTerms refuses the payment of each of checks whose stored trigger has none of its paymentTerms.
-func compareRecordedTerms(ctx context.Context, c *client.Client, firm string, checks []recordCheck, payments []client.Result) {
-	triggers := make([]string, len(checks))
-	for offset := range checks {
-		triggers[offset] = checks[offset].trigger
-	}
-	for offset, record := range c.GetTransfers(ctx, firm, triggers) {
-		switch check := checks[offset]; {
-		case !payments[check.index].HasReceipt():
-		case record.GetOutcome() == nil:
-			payments[check.index] = newLookupFailure(cmp.Or(record.Err, client.ErrTimeout))
-		case !hasRecordedTerms(record.GetOutcome(), check.paymentTerms):
-			refusePayment(&payments[check.index], check.refusal)
-		}
-	}
+// isPlaceholder reports whether id is what any number of messages can have in place of a MsgId.
+func isPlaceholder(id string) bool {
+	return strings.EqualFold(id, notProvided) || strings.EqualFold(id, "NONREF")
 }
 
 func refusePayment(payment *client.Result, cause error) {
 	*payment = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w; that use has the status %s", cause, payment.Status)}
 }
 
-func newLookupFailure(cause error) client.Result {
-	return client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("look up other messages with the UETR: %w", cause)}
+func refuseUnprovenPayment(payment *client.Result, cause string) {
+	used := &payment.GetOutcome().Transfer
+	refusePayment(payment, fmt.Errorf("%w: %s; if you mean the payment of %s %s to account %d, state that amount, and its InstdAgt as the request's Assgne or InstdAgt",
+		errUncertainIdentity, cause, used.Asset.FormatAmount(used.Amount), used.Asset.GetCode(), used.Credit))
 }
 
-// compareTransaction fails if the transaction at index contradicts used. Otherwise it returns a check for each doubt that it leaves.
-func (m *Message) compareTransaction(index int, used *types.Outcome, directory *Directory) (checks []recordCheck, _ error) {
-	t := &m.Transactions[index]
-	if err := t.compareRequest(&used.Transfer, m.Purpose); err != nil {
-		return nil, err
+// compareOutcome fails if the request t contradicts used. isProven says that it states the amount and the payee,
+// which are all that a transaction is rejected for.
+func (t *Transaction) compareOutcome(used *types.Outcome, purpose Purpose, directory *Directory) (isProven bool, _ error) {
+	if err := t.compareRequest(&used.Transfer, purpose); err != nil {
+		return false, err
 	}
-	assignees := t.assignees
-	if len(assignees) == 0 { // The header has only the default.
-		assignees = []string{m.assigneeName}
+	if others := directory.listOtherAgents(t.assignees, used); len(others) > 0 {
+		return false, fmt.Errorf("%w: the request is addressed to %s, but the UETR was used to pay account %d", errUncertainIdentity, others[0], used.Transfer.Credit)
 	}
-	if others := directory.listOtherAgents(assignees, used); len(others) > 0 {
-		return nil, fmt.Errorf("%w: the request is addressed to %s, but the UETR was used to pay account %d", errUncertainIdentity, others[0], used.Transfer.Credit)
+	return t.amount != "" && slices.ContainsFunc(t.assignees, func(agent string) bool { return directory.isPayee(agent, used) }), nil
+}
+
+// isEarlierPayment reports whether the amount and the payee that the request t states have settled on a predecessor of the chain.
+// Its reference file has only a hash of the terms, and a request names no debit account, so each account of an agent is tried.
+func (r *Recorder) isEarlierPayment(t *Transaction, firm string, directory *Directory) bool {
+	asset, err := directory.FindAsset(t.currency)
+	if err != nil {
+		return false
 	}
-	remedy := fmt.Sprintf("if you mean the payment of %s %s to account %d, state that amount, and its InstdAgt as the request's Assgne or InstdAgt",
-		used.Transfer.Asset.FormatAmount(used.Transfer.Amount), used.Transfer.Asset.GetCode(), used.Transfer.Credit)
-	namesPayee := slices.ContainsFunc(assignees, func(agent string) bool { return directory.isPayee(agent, used) })
-	// A transaction is rejected only for another payee or amount.
-	if !namesPayee || t.amount == "" {
-		refusal := fmt.Errorf("%w: the request can mean a message that was rejected because its UETR was used; %s", errUncertainIdentity, remedy)
-		unanswered := fmt.Errorf("%w: the request can mean a message with other accounts or another amount, which had no result; %s", errUncertainIdentity, remedy)
-		id := t.getStatedMessageID()
-		record := Record{Reference: t.getRecordReference(unansweredRecord, id)}
-		paymentTerms := []string{t.getTermsReference(termsRecord, "", &used.Transfer), t.getMessageTerms(used.Transfer.Options.GetFields().MessageHash)}
-		checks = append(checks, recordCheck{index: index, trigger: t.getRecordReference(conflictRecord, id), refusal: refusal},
-			recordCheck{index: index, trigger: record.Reference, refusal: unanswered, paymentTerms: paymentTerms},
-			recordCheck{index: index, trigger: record.GetMixedRecord().Reference, refusal: unanswered})
+	transfer := types.Transfer{Reference: t.Reference}
+	if transfer.Amount, err = asset.ParseAmount(t.amount); err != nil {
+		return false
 	}
-	// The cancellation of a return may repeat the creditor of the payment that was returned.
-	if _, isReturn := findUETR(t.Reference); !namesPayee && (!isReturn || m.Purpose == StatusPurpose) {
-		for _, creditor := range directory.listOtherAgents(t.creditors, used) {
-			refusal := fmt.Errorf("%w: the request names the creditor %s, which the UETR is not known to pay; %s", errUncertainIdentity, creditor, remedy)
-			checks = append(checks, recordCheck{index: index, exemption: t.getTermsReference(creditorRecord, creditor, &used.Transfer), refusal: refusal})
+	for _, assignee := range t.assignees {
+		if transfer.Credit, _, err = directory.findAccount(assignee, t.currency); err != nil {
+			continue
+		}
+		for _, transfer.Debit = range directory.listDebitAccounts(firm, t.currency) {
+			if r.client.FindPredecessorPayment(firm, &transfer, false) != nil {
+				return true
+			}
 		}
 	}
-	return checks, nil
+	return false
+}
+
+// listDebitAccounts returns the accounts that a message of firm can debit in currency.
+func (d *Directory) listDebitAccounts(firm, currency string) (accounts []types.AccountID) {
+	for _, accountByCurrency := range d.Agents {
+		if account, isListed := accountByCurrency[currency]; isListed {
+			accounts = append(accounts, account)
+		}
+	}
+	for index := range d.Firms {
+		if account, isListed := d.Firms[index].DefaultAccounts[currency]; isListed && d.Firms[index].Name == firm {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
 }
 
 // isPayee reports whether agent names the firm or the account that used credits.

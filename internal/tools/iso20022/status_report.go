@@ -87,7 +87,7 @@ func newReasonElement(name string, reason *element, detail string) *element {
 func (t *Transaction) newStatusElement(message *Message, result *client.Result) *element {
 	status, reason, detail := convertResult(result)
 	if earlierStatus, isEarlier := FindEarlierStatus(result); isEarlier {
-		status, reason, detail = t.convertEarlierStatus(earlierStatus, message.Purpose)
+		status, reason, detail = t.convertEarlierStatus(earlierStatus)
 	}
 	var position, amount *element
 	if outcome := result.GetOutcome(); outcome != nil && outcome.Action == nil {

@@ -2,7 +2,6 @@ package payment
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"time"
 
@@ -20,25 +19,20 @@ func (s *Settlement) checkIdentity(index int, result client.Result) client.Resul
 	return s.messageResults[index]
 }
 
-// writeCreditorRecords precedes the submission of a message. After a failure, none of its rows is sent.
-func (f *File) writeCreditorRecords(ctx context.Context, c *client.Client) {
+// submitTermsRecords precedes the submission of a message. The result follows it, and also records the rejections.
+func (s *Settlement) submitTermsRecords(ctx context.Context, c *client.Client) (finishRecords func() error) {
+	f := s.File
 	if f.message == nil {
-		return
+		return func() error { return nil }
 	}
-	recordsByFirm := map[string][]string{}
+	recorder, records := iso20022.NewRecorder(c, c.GetGenesis()), make([]client.Transfer, len(f.Rows))
 	for index := range f.Rows {
-		firm := f.getSigner(f.Rows[index].Debit)
-		signer, _ := c.GetSigner(firm) // StoreRecords reports a missing key.
-		recordsByFirm[firm] = append(recordsByFirm[firm], f.message.ListCreditorRecords(index, f.directory, signer.Firm, &f.Rows[index].Transfer)...)
+		records[index] = client.Transfer{Firm: f.getSigner(f.Rows[index].Debit), Transfer: recorder.NewTermsRecord(&f.message.Transactions[index], &f.Rows[index].Transfer)}
 	}
-	for firm, records := range recordsByFirm {
-		if err := iso20022.StoreRecords(ctx, c, firm, records); err != nil {
-			f.lookupErrors = map[string]error{}
-			for index := range f.Rows {
-				f.lookupErrors[f.Rows[index].Reference] = fmt.Errorf("record the creditors: %w", err)
-			}
-			return
-		}
+	waitForRecords := recorder.SubmitRecords(ctx, records)
+	return func() error {
+		_ = waitForRecords() // A missing one only makes a request state more.
+		return recorder.WriteConflictRecords(ctx, f.message, f.directory, s.messageResults)
 	}
 }
 

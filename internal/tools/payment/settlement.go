@@ -86,7 +86,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
 	s.receipts = startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSet, len(rows), MaxPendingRows)
 	s.startTime = time.Now()
-	s.File.writeCreditorRecords(ctx, c)
+	finishRecords := s.submitTermsRecords(ctx, c)
 	// Excess lookalikes take several reference windows, which may exceed the timeout. So they get further passes while each answers a row.
 	for previousCount := len(rows); ; {
 		if s.File.isTradeFile {
@@ -104,11 +104,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 		previousCount = unknownCount
 		s.ResultCount.Add(-int64(unknownCount))
 	}
-	var recordErr error
-	if s.File.message != nil {
-		recordErr = s.File.message.WriteConflictRecords(ctx, c, s.File.directory, s.messageResults)
-	}
-	endErr := errors.Join(recordErr, s.finishOpenRows(ctx, c))
+	endErr := errors.Join(finishRecords(), s.finishOpenRows(ctx, c))
 	if s.File.isTradeFile && (s.receipts != nil || s.WritesResults) {
 		endErr = errors.Join(endErr, s.fetchTradeLegs(ctx, c))
 	}
