@@ -45,6 +45,12 @@ func (s costSum) fitsFreeCost(limit types.Work, owner weight) bool {
 type firmRecord struct {
 	powerWeight                      uint64
 	acceptedRowCount, failedRowCount float64
+	// mismatchedRowCount is apart from failedRowCount, because a gateway sends one row of asset_mismatch with each payment, as its record.
+	mismatchedRowCount float64
+}
+
+func (r *firmRecord) isFailing() bool {
+	return r.failedRowCount+max(r.mismatchedRowCount-r.acceptedRowCount, 0) > r.acceptedRowCount+priorRowCount
 }
 
 // firmWeights is indexed by FirmID.
@@ -56,7 +62,7 @@ func (w firmWeights) getWeight(firm types.FirmID, isAction bool) weight {
 	if int(firm) >= len(w) {
 		return result
 	}
-	if result.value += w[firm].powerWeight; !isAction && w[firm].failedRowCount > w[firm].acceptedRowCount+priorRowCount {
+	if result.value += w[firm].powerWeight; !isAction && w[firm].isFailing() {
 		result.value, result.isFailing = result.value/failingDivisor, true
 	}
 	result.value = max(result.value, 1)
@@ -88,6 +94,7 @@ func (m *Mempool) HandleResults(results *ledger.Results, firms []ledger.Firm) {
 		record := &m.weights[firm]
 		if !hasRows[firm] {
 			hasRows[firm], record.acceptedRowCount, record.failedRowCount = true, rowDecay*record.acceptedRowCount, rowDecay*record.failedRowCount
+			record.mismatchedRowCount *= rowDecay
 		}
 		record.addStatuses(statuses)
 	}
@@ -99,11 +106,14 @@ func isFirmsOwnBatch(statuses []byte) bool {
 }
 
 func (r *firmRecord) addStatuses(statuses []byte) {
-	acceptedCount := 0
+	var acceptedCount, mismatchedCount int
 	for _, status := range statuses {
 		if types.Status(status).IsAccepted() || types.Status(status).IsInterim() {
 			acceptedCount++
+		} else if types.Status(status) == types.StatusAssetMismatch {
+			mismatchedCount++
 		}
 	}
-	r.acceptedRowCount, r.failedRowCount = r.acceptedRowCount+float64(acceptedCount), r.failedRowCount+float64(len(statuses)-acceptedCount)
+	r.acceptedRowCount, r.mismatchedRowCount = r.acceptedRowCount+float64(acceptedCount), r.mismatchedRowCount+float64(mismatchedCount)
+	r.failedRowCount += float64(len(statuses) - acceptedCount - mismatchedCount)
 }

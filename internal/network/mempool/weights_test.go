@@ -98,3 +98,15 @@ func TestReplayedBatchesDoNotCountAgainstTheirFirm(t *testing.T) {
 		t.Error("the firm is failing after a block has repeated its batch")
 	}
 }
+
+func TestOneRecordForEachAcceptedRowIsNoFailure(t *testing.T) {
+	for recordCount, isFailing := range map[int]bool{10_000: false, 20_000: true} {
+		var record firmRecord
+		for status, count := range map[types.Status]int{types.StatusSettled: 9000, types.StatusInsufficientFunds: 1000, types.StatusAssetMismatch: recordCount} {
+			record.addStatuses(bytes.Repeat([]byte{byte(status)}, count))
+		}
+		if record.isFailing() != isFailing {
+			t.Errorf("a firm with %d records for 10,000 payments is failing: %t, expected %t", recordCount, !isFailing, isFailing)
+		}
+	}
+}
