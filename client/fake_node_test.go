@@ -348,7 +348,7 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	}
 	covered := &zuvarov1.HeightRange{FirstHeight: max(n.faults.Load().firstIndexedHeight, 1), LastHeight: uint64(view.GetHeight())}
-	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered, ReferenceRule: types.ReferenceRule, Protocol: uint32(types.Protocol3)}
+	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered, ReferenceRule: types.ReferenceRule, Protocol: uint32(types.Protocol3), ComparesPayeeTerms: true}
 	if n.faults.Load().hidesUses {
 		return connect.NewResponse(response), nil
 	}

@@ -239,6 +239,12 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, transfers []typ
 		}
 		answer.firstUses[used.GetReferenceIndex()] = parsePosition(used.GetPosition())
 	}
+	for index := 0; index < len(transfers) && !response.Msg.GetComparesPayeeTerms(); index++ {
+		if getLookupQuery(&transfers[index]).HasPayeeTerms() && !isUsedPosition(answer.firstUses[index]) {
+			return nil, &NodeError{URL: n.URL, Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND,
+				Message: "the answer lacks compares_payee_terms, so it may omit a payment to an earlier default account; upgrade the node, or state the credit account"}
+		}
+	}
 	// A receipt of an earlier protocol does not show its batch, so the client only looks up repeats there.
 	if protocol := response.Msg.GetProtocol(); protocol < uint32(types.Protocol3) && slices.Contains(answer.firstUses, types.Position{}) {
 		return nil, &NodeError{URL: n.URL, Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: fmt.Sprintf(

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -79,4 +80,20 @@ func TestAnswerWithoutAReferenceRuleIsNoAnswer(t *testing.T) {
 		response.ReferenceRule, response.UsedReferences = 0, nil
 	}}, 0)
 	f.requireSamePositions(first, f.settle(f.newClient(0), newRow(0, "paid", 1)))
+}
+
+// A node of release 0.5.0 compares payee terms with a row's own, and so misses a lookalike that paid an earlier default account.
+func TestAnswerWithoutPayeeTermsIsNoAnswer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, shortWindow)
+	row := newRow(0, "paid", 1)
+	f.settleBeforeWindow(row)
+	f.setFaults(nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
+		response.ComparesPayeeTerms, response.UsedReferences = false, nil
+	}}, 0)
+	query := row.Transfer
+	query.Asset, query.Options = types.Asset{}, chaintest.Must(types.NewRowOptions(types.OptionalFields{CreditFirm: new(types.FirmID(1))}))
+	if isUsed, err := f.newClient(0).CheckUses(t.Context(), row.Firm, []types.Transfer{query}); err != nil || !isUsed[0] {
+		t.Errorf("the reference is used: %v, %v; expected the answer of the other nodes, true", isUsed, err)
+	}
 }

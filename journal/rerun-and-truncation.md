@@ -55,7 +55,7 @@ and the SDK's ordinary comparison does the rest, also for groups.
 A lookalike under a changed default needs a lookup without the credit account. Listing the payee's accounts is not permitted, and would be unbounded. A query without any terms
 needs several answers. So `CheckReferences` takes *payee terms*: a hash of the debit account, the payee's firm and the amount, in a range that no other terms have.
 The tables already find every lookalike by its fingerprint, and read the outcome to confirm it, so no stored format changes. The reference window has no such key, so the node waits for its index.
-A node of 0.5.0 answers such a query for the identical reference only, as does the reference file of a predecessor chain.
+A node of 0.5.0 answers such a query for the identical reference only, so [its "unused" does not count](bugs/old-node-ignores-payee-terms.md). The reference file of a predecessor chain has no such key either.
 
 The gateway looks up only after a refusal or a conflict, so that an ordinary message pays for no further round trip.
 

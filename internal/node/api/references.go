@@ -41,7 +41,7 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return nil, err
 	}
-	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered), Protocol: uint32(s.State.GetView().Protocol)}
+	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered), Protocol: uint32(s.State.GetView().Protocol), ComparesPayeeTerms: true}
 	if hash, isFound := s.State.FindCheckedHash(covered.Last); isFound {
 		response.CheckedHash = hash[:]
 	}

@@ -16,6 +16,8 @@ type Payment struct {
 	IsCreditDerived bool
 	// IsMessage says that the user named no account at all, and that the MessageHash is that of what the user sent.
 	IsMessage bool
+	// IgnoresLookalikes says that only a use of the identical reference matters, which a node of release 0.5.0 can find too.
+	IgnoresLookalikes bool
 	// NameErr says why a name has no firm or account today. It matters only if the reference is unused.
 	NameErr error
 	// LookupErr says that the reference is used, but no node proved how. The payment must not be sent.
@@ -25,7 +27,7 @@ type Payment struct {
 // GetQuery returns the transfer with which client.FindFirstUses finds an earlier use for p.
 func (p *Payment) GetQuery() types.Transfer {
 	query := p.Transfer
-	if p.IsCreditDerived {
+	if p.IsCreditDerived && !p.IgnoresLookalikes {
 		query.Asset = types.Asset{}
 	}
 	return query

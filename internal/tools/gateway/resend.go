@@ -64,6 +64,9 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 	if err != nil {
 		return nil, newBadRequestError("%w", err)
 	}
+	for index := range payments {
+		payments[index].IgnoresLookalikes = true
+	}
 	if err := firstuse.RestoreAccounts(ctx, g.Client, g.Firm, payments); err != nil {
 		return nil, fmt.Errorf("look up earlier payments: %w", err)
 	}
@@ -86,7 +89,7 @@ func (g *gateway) resolveConflicts(ctx context.Context, transactions []*iso20022
 	var indexes []int
 	for index := range results {
 		if conflict, isConflict := errors.AsType[*client.ConflictError](results[index].Err); isConflict && conflict.First.HasReceipt() {
-			payments, indexes = append(payments, firstuse.Payment{Transfer: transfers[index], IsCreditDerived: true, IsMessage: true}), append(indexes, index)
+			payments, indexes = append(payments, firstuse.Payment{Transfer: transfers[index], IsCreditDerived: true, IsMessage: true, IgnoresLookalikes: true}), append(indexes, index)
 		}
 	}
 	if len(payments) == 0 {

@@ -940,9 +940,12 @@ type CheckReferencesResponse struct {
 	Protocol uint32 `protobuf:"varint,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// The hash of the block at covered_range.last_height, or the chain id at height 0: the checked hash of
 	// a version 2 batch with that checked height. It is empty if no such batch could execute.
-	CheckedHash   []byte `protobuf:"bytes,5,opt,name=checked_hash,json=checkedHash,proto3" json:"checked_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckedHash []byte `protobuf:"bytes,5,opt,name=checked_hash,json=checkedHash,proto3" json:"checked_hash,omitempty"`
+	// The node knows payee terms: XXH64(debit, the number of the payee's firm, amount), with bit 1 clear and bit 2 set.
+	// They find a lookalike that named that firm, whichever account it credited. Release 0.5.0 finds none.
+	ComparesPayeeTerms bool `protobuf:"varint,6,opt,name=compares_payee_terms,json=comparesPayeeTerms,proto3" json:"compares_payee_terms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckReferencesResponse) Reset() {
@@ -1008,6 +1011,13 @@ func (x *CheckReferencesResponse) GetCheckedHash() []byte {
 		return x.CheckedHash
 	}
 	return nil
+}
+
+func (x *CheckReferencesResponse) GetComparesPayeeTerms() bool {
+	if x != nil {
+		return x.ComparesPayeeTerms
+	}
+	return false
 }
 
 type UsedReference struct {
@@ -2665,13 +2675,14 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\rTransferTerms\x12#\n" +
 	"\rdebit_account\x18\x01 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x02 \x01(\x04R\rcreditAccount\x12,\n" +
-	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xff\x01\n" +
+	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xb1\x02\n" +
 	"\x17CheckReferencesResponse\x12;\n" +
 	"\rcovered_range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\fcoveredRange\x12A\n" +
 	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\x12%\n" +
 	"\x0ereference_rule\x18\x03 \x01(\rR\rreferenceRule\x12\x1a\n" +
 	"\bprotocol\x18\x04 \x01(\rR\bprotocol\x12!\n" +
-	"\fchecked_hash\x18\x05 \x01(\fR\vcheckedHash\"\x90\x01\n" +
+	"\fchecked_hash\x18\x05 \x01(\fR\vcheckedHash\x120\n" +
+	"\x14compares_payee_terms\x18\x06 \x01(\bR\x12comparesPayeeTerms\"\x90\x01\n" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12%\n" +
