@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -33,26 +34,31 @@ func (t *Transfer) GetTerms() uint64 {
 	if t.Amount == 0 {
 		return ActionTerms
 	}
-	return t.hashTerms(uint64(t.Credit)) | 2
+	return t.hashTerms(t.Credit) | 2
 }
 
-func (t *Transfer) hashTerms(payee uint64) uint64 {
+func (t *Transfer) hashTerms(credit AccountID) uint64 {
 	var data [24]byte
 	binary.BigEndian.PutUint64(data[:], uint64(t.Debit))
-	binary.BigEndian.PutUint64(data[8:], payee)
+	binary.BigEndian.PutUint64(data[8:], uint64(credit))
 	binary.BigEndian.PutUint64(data[16:], uint64(t.Amount))
 	return xxhash.Sum64(data[:])
 }
 
-// GetPayeeTerms is GetTerms with the number of CreditFirm in place of the credit account, bit 1 clear and bit 2 set, or 0
-// without a CreditFirm. Execution never compares them. They find a lookalike whichever account of the payee it credited.
+// payeeShift is the number of flag bits below the firm in payee terms, and payeeMask has the bits of that firm.
+const payeeShift, payeeMask = 3, 0xffff << 3
+
+// GetPayeeTerms is GetTerms for the credit account 0, with 4 in bits 0 to 2 and the number of CreditFirm in bits 3 to 18, or 0 without
+// a CreditFirm. Execution never compares them. They find a lookalike whichever account it credited, unless it named another firm.
 func (t *Transfer) GetPayeeTerms() uint64 {
 	payee := t.Options.GetFields().CreditFirm
 	if payee == nil {
 		return 0
 	}
-	return t.hashTerms(uint64(*payee))&^2 | 4
+	return t.getUnnamedPayeeTerms() | uint64(*payee)<<payeeShift
 }
+
+func (t *Transfer) getUnnamedPayeeTerms() uint64 { return t.hashTerms(0)&^(payeeMask|7) | 4 }
 
 // HasPayeeTerms reports whether Terms is a result of GetPayeeTerms.
 func (q ReferenceQuery) HasPayeeTerms() bool { return q.Terms&6 == 4 }
@@ -88,7 +94,7 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 	if outcome.Status == StatusPending {
 		used.Terms = q.Terms
 	} else if q.HasPayeeTerms() {
-		used.Terms = outcome.Transfer.GetPayeeTerms()
+		used.Terms = cmp.Or(outcome.Transfer.GetPayeeTerms(), outcome.Transfer.getUnnamedPayeeTerms()|q.Terms&payeeMask)
 	}
 	return outcome.Status.UsesReference() && q.IsDuplicateOf(used)
 }

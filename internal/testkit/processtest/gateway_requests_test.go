@@ -135,6 +135,10 @@ func TestGatewayAnswersOnlyAboutThePaymentThatIsNamed(t *testing.T) {
 		"<OrgnlGrpInf><OrgnlMsgId>MSG-1</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>R?1</OrgnlTxId>"+otherID+otherPayee)), "<TxCxlSts>ACCR<")
 
 	devnettest.Run(t, 3, "instruction", "post", "201:101:1.00:USD", "--deadline", "1h", "--firm", "firm00", "--reference", "POST", "--devnet", cluster.Directory)
+	postUETR := getUETR(2 * paymentCount)
+	devnettest.Run(t, 3, "instruction", "post", "201:101:2.00:USD", "--deadline", "1h", "--firm", "firm00", "--reference", postUETR, "--devnet", cluster.Directory)
+	g.expectAnswer(path, formatCancellation(formatOriginal(postUETR, firstID+amount+assignee)), "other_payment", "an action or a posted")
+	g.expectAnswer("/v1/payments?reference="+postUETR, "", `"status":"pending"`)
 	g.expectAnswer("/v1/payments?reference=POST", "", "202 Accepted", `"status":"pending"`)
 	g.expectAnswer("/v1/payments", `{"reference": "POST", "debit_account": "101", "credit_account": "201", "amount": "1", "asset": "USD"}`, "409 Conflict")
 

@@ -168,7 +168,9 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	c.runOnline(0, "account set-default 310 --firm firm02")
 	rows := []string{"101,default,1,USD,000123,firm01", "101,default,2,USD,G-1,firm01,g", "101,401,3,USD,G-2,,g", "101,default,4,USD,P-1,firm02"}
 	c.submitRows(0, "", rows...)
-	c.submitRows(0, "", "310,301,4,USD,SWEEP-1", "101,201,7,USD,INV-333")
+	c.submitRows(0, "", "310,301,4,USD,SWEEP-1", "101,201,7,USD,INV-333", "101,201,5,USD,000456", "101,401,6,USD,000789")
+	c.runOnline(0, "instruction post 101:201:11:USD --reference POST-9 --deadline 1h --firm firm00")
+	expectText(t, c.submitRows(2, "", "101,default,7,USD,PAID inv-333,firm01"), `has made of "INV-333"`)
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	c.runOnline(0, "account close 310 --firm firm02")
 
@@ -176,12 +178,15 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	expectText(t, c.submitRows(1, "", "101,default,1,USD,123,firm01"), `is a lookalike of "000123"`)
 	expectText(t, c.submitRows(2, "", "101,default,1,USD,PAID 123,firm01"), `has made of "000123"`)
 	expectText(t, c.submitRows(2, "", "101,default,7,USD,PAID INV-333,firm01"), `has made of "INV-333"`)
+	expectText(t, c.submitRows(1, "", "101,default,5,USD,456,firm01"), `is a lookalike of "000456"`)
+	expectText(t, c.submitRows(2, "", "101,default,11,USD,PAID POST-9,firm01"), `has made of "POST-9"`)
+	c.submitRows(0, "", "101,default,6,USD,789,firm01") // Its lookalike paid another firm.
 	c.submitRows(0, "--dry-run", "101,default,8,USD,PAID INV-333,firm01")
 	expectText(t, c.submitRows(1, "", "101,default,4,USD,P-1,firm01"), "with a different credit_account")
 	expectText(t, c.submitRows(2, "", "101,default,4,USD,P-2,firm02"), "no default account of firm02")
-	expectBalance(t, c.Directory, "202", "1000000.00")
+	expectBalance(t, c.Directory, "202", "1000006.00")
 	c.submitRows(0, "", "101,default,9,USD,123,firm01")
-	expectBalance(t, c.Directory, "202", "1000009.00")
+	expectBalance(t, c.Directory, "202", "1000015.00")
 }
 
 func TestMessageIsARepeatAfterItsAgentsHaveOtherAccounts(t *testing.T) {

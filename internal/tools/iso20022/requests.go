@@ -26,7 +26,7 @@ func (r *Recorder) FindPayments(ctx context.Context, m *Message, firm string, di
 		if status, isEarlier := FindEarlierStatus(payment); isEarlier && status == types.StatusSettled && !r.isEarlierPayment(t, firm, directory) {
 			*payment = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w: the UETR has settled on an earlier chain, and the request does not state "+
 				"the amount and the InstdAgt of that payment; state both, or send the payment again", errUncertainIdentity)}
-		} else if used := payment.GetOutcome(); used == nil || used.Action != nil {
+		} else if used := payment.GetOutcome(); used == nil {
 			continue
 		} else if isProven, err := t.compareOutcome(used, m.Purpose, directory); err != nil {
 			refusePayment(payment, err)
@@ -67,6 +67,9 @@ func refuseUnprovenPayment(payment *client.Result, cause string) {
 // compareOutcome fails if the request t contradicts used. isProven says that it states the amount and the payee,
 // which are all that a transaction is rejected for.
 func (t *Transaction) compareOutcome(used *types.Outcome, purpose Purpose, directory *Directory) (isProven bool, _ error) {
+	if used.Action != nil {
+		return false, fmt.Errorf("%w: an action or a posted instruction has the reference, and no message makes one", errUncertainIdentity)
+	}
 	if err := t.compareRequest(&used.Transfer, purpose); err != nil {
 		return false, err
 	}

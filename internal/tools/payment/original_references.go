@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
@@ -253,8 +252,8 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		case earlier.Err != nil:
 			h.recordErrors(suspect.row, nil, fmt.Errorf("an earlier payment may have the original of this reference: %w", earlier.Err))
 		case isPost[index]:
-			var legs []action.GroupRow
-			if legs, err = listLiveRows(ctx, h.client, firm, earlier); slices.Contains(legs, newGroupRow(&suspect.row.Transfer)) {
+			var hasLeg bool
+			if hasLeg, err = h.hasLiveLeg(ctx, firm, earlier, suspect.row); hasLeg {
 				h.recordErrors(suspect.row, suspect.newRefusal(earlier), nil)
 			}
 		case earlier.Status == client.StatusSettled || earlier.IsOpen():
@@ -262,4 +261,20 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		}
 	}
 	return err
+}
+
+// hasLiveLeg reports whether a leg of the post earlier, which has settled or still may, is the payment of row.
+func (h *historyCheck) hasLiveLeg(ctx context.Context, firm string, earlier *client.Result, row *tablefile.TransferRow) (bool, error) {
+	legs, err := listLiveRows(ctx, h.client, firm, earlier)
+	if err != nil {
+		return false, err
+	}
+	payment, outcomes := h.file.newPayment(row), make([]types.Outcome, len(legs))
+	var accountIDs []types.AccountID
+	for index, leg := range legs {
+		outcomes[index] = types.Outcome{Kind: types.TransferOutcome, Transfer: types.Transfer{Debit: leg.Debit, Credit: leg.Credit, Amount: leg.Amount, Asset: leg.Asset}}
+		accountIDs = append(accountIDs, payment.ListUndecidedAccounts(&outcomes[index])...)
+	}
+	accounts, err := h.client.LookUpAccounts(ctx, accountIDs)
+	return err == nil && slices.ContainsFunc(outcomes, func(leg types.Outcome) bool { return payment.Matches(&leg, accounts) }), err
 }

@@ -941,8 +941,8 @@ type CheckReferencesResponse struct {
 	// The hash of the block at covered_range.last_height, or the chain id at height 0: the checked hash of
 	// a version 2 batch with that checked height. It is empty if no such batch could execute.
 	CheckedHash []byte `protobuf:"bytes,5,opt,name=checked_hash,json=checkedHash,proto3" json:"checked_hash,omitempty"`
-	// The node knows payee terms: XXH64(debit, the number of the payee's firm, amount), with bit 1 clear and bit 2 set.
-	// They find a lookalike that named that firm, whichever account it credited. Release 0.5.0 finds none.
+	// The node knows payee terms: XXH64(debit, 0, amount), with 4 in bits 0 to 2 and the number of the payee's firm in
+	// bits 3 to 18. They find a lookalike whichever account it credited, unless it named another firm. Release 0.5.0 finds none.
 	ComparesPayeeTerms bool `protobuf:"varint,6,opt,name=compares_payee_terms,json=comparesPayeeTerms,proto3" json:"compares_payee_terms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
