@@ -10,4 +10,4 @@
 
 **Cost.** `INV-1-x` and `INV-1 pago 10` now pay after `INV-1`, as in 0.5.0. A month of a language without a table still reads as a note, so that payment needs another reference.
 
-**Test.** `TestNextReferenceOfASeriesHasNoEarlierOneAsItsOriginal`.
+**Test.** `TestNextReferenceOfASeriesIsNotRefused`.

@@ -16,7 +16,7 @@ const maxSearchedBytes = 128
 
 // statusWords are notes even where nothing else separates them from a code or a counter, as in PAIDRENT or "RENT paid 2".
 var statusWords = strings.Fields(`paid done ok sent settled booked hold held skip void cancelled canceled old dup
-	retry resend resent rerun attempt
+	retry resend resent rerun attempt try copy versuch wiederholung kopie essai tentative copie intento reintento tentativo tentativa copia poging
 	bezahlt erledigt payé pagado pagato betaald x`)
 
 var hashSeed = maphash.MakeSeed()

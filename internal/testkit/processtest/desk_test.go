@@ -115,4 +115,21 @@ func TestRerunOfADamagedReferenceThatIsPaidReportsItsOutcome(t *testing.T) {
 	expectText(t, submit(2, "4000123456789010000"), "line 2: reference", "was executed earlier", "If it is a further payment")
 	expectText(t, submit(2, "5000123456789010000"), "has probably rounded it")
 	submit(0, "5000123456789010000", "5000123456789012345")
+	c.stopNodes("v000")
+	path := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,102,1,USD,15-Mar,\n")
+	expectText(t, c.runOnline(1, "transfer submit %s --dry-run", path), "Change no reference until a node answers", "line 2")
+}
+
+func TestRerunOfADamagedTradeThatIsPostedReportsItsOutcome(t *testing.T) {
+	c := startConsortium(t)
+	post := func(expectedStatus int, names ...string) string {
+		text := "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n" + strings.Join(names, ",firm01,101,201,1,USD\n") + ",firm01,101,201,1,USD\n\n"
+		return c.runOnline(expectedStatus, "trade post %s --firm firm00 --deadline 2099-01-01T00:00Z", writeTemporaryFile(t, "trades.csv", text))
+	}
+	post(3, "'15-Mar,FX-1", "S-2,'16-Mar")
+	expectText(t, post(3, "15-Mar,FX-1", "S-2,16-Mar"), "2 of 2 rows were executed by an earlier submission")
+	expectText(t, post(1, "S-3,16-Mar"), "refused")
+	expectText(t, post(2, "15-Mar,FX-1", "S-4,17-Mar"), "line 3: trade_id", "lines [2], have damaged references that are already used")
+	expectText(t, post(2, "18-Mar,FX-5"), "line 2: reference")
+	expectText(t, post(2, "5000123456789012345,5000123456789010000"), "trade_id", "has probably rounded it")
 }

@@ -168,7 +168,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	options.Assets, options.IsAssetListPartial = assets, networkErr != nil
 	firms := payment.NewFirms(s.command.Context(), c, networkErr != nil)
 	options.FindFirm, options.Deadline, options.CanWait = firms.FindFirm, s.deadline.Time, s.isQueued
-	options.DefersDamageErrors = networkErr == nil && !s.isTradeFile
+	options.DefersDamageErrors = true
 	file, err := s.readFile(path, options, firms, clientConfig.Keys)
 	if errors.Is(err, payment.ErrNoFirmList) || (networkErr != nil && errors.Is(err, iso20022.ErrNotInDirectory)) {
 		return nil, newLedgerError(errors.Join(networkErr, err))
@@ -188,6 +188,9 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 		if refusal != nil {
 			return nil, s.newFileRefusal(refusal)
 		}
+	}
+	if damageErr := file.FindDamageError(); networkErr != nil && damageErr != nil {
+		return nil, newLedgerError(fmt.Errorf("%w\nChange no reference until a node answers. Unless it is already used, the file will then be refused for: %w", networkErr, damageErr))
 	}
 	if networkErr != nil && (!s.isDryRun || isKeyRefusal(networkErr) || nameErr != nil) {
 		return nil, newLedgerError(networkErr)

@@ -59,10 +59,13 @@ func getPaymentKey(transfer *types.Transfer) types.ReferenceQuery {
 // refusal of the file if an unused reference has a name that is not known or fields that the chain lacks, or is an earlier payment's with a marker or in
 // a spreadsheet's format. err means that the ledger did not answer.
 func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusal, err error) {
-	if f.isTradeFile {
-		return f.checkOriginalTrades(ctx, c)
-	}
 	check := &historyCheck{file: f, client: c, refusals: map[int]error{}, restoredOwners: map[types.AccountID]string{}}
+	if f.isTradeFile {
+		if err := check.checkTrades(ctx); err != nil {
+			return nil, err
+		}
+		return check.getRefusal(), nil
+	}
 	if f.message != nil {
 		check.returnIDs = f.message.ListReturnIDs()
 	}
@@ -99,13 +102,18 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 		}
 	}
 	maps.Copy(f.owners, check.restoredOwners)
-	refusal = f.joinRefusals(check.refusals)
-	if lines := check.executedDamagedLines; refusal != nil && len(lines) > 0 {
+	return check.getRefusal(), nil
+}
+
+// getRefusal returns that of the file, or nil.
+func (h *historyCheck) getRefusal() error {
+	refusal := h.file.joinRefusals(h.refusals)
+	if lines := h.executedDamagedLines; refusal != nil && len(lines) > 0 {
 		slices.Sort(lines)
 		refusal = errors.Join(refusal, fmt.Errorf("%d rows, starting with the lines %d, have damaged references that are already used; "+
 			"leave each unchanged if it is that earlier payment, because a restored one pays again", len(lines), lines[:min(len(lines), maxListedRows)]))
 	}
-	return refusal, nil
+	return refusal
 }
 
 // joinRefusals returns the first of refusals, which are by line, or nil.
@@ -184,11 +192,14 @@ var errAmbiguousReference = errors.New("was executed earlier, but a spreadsheet 
 // It also refuses a used one that is rounded or an error value, because the next references of a series become the same text.
 func (h *historyCheck) checkDamagedReferences(ctx context.Context, firm string, rows []*tablefile.TransferRow) error {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *tablefile.TransferRow) bool { return row.DamageErr == nil })
-	transfers := make([]types.Transfer, len(rows))
+	queryLists := make([][]types.Transfer, len(rows))
 	for index, row := range rows {
-		transfers[index] = row.Transfer
+		if queryLists[index] = []types.Transfer{row.Transfer}; h.file.isTradeFile { // A trade executes only if both of these are unused.
+			fields := row.Options.GetFields()
+			queryLists[index] = listQueries(types.Transfer{}, []string{row.Reference, types.GetTradeReference(*fields.CreditFirm, fields.TradeID)})
+		}
 	}
-	isUsed, err := h.client.CheckUses(ctx, firm, transfers)
+	isUsed, err := findAnyUses(ctx, h.client, firm, queryLists)
 	if err != nil {
 		return err
 	}
@@ -199,12 +210,19 @@ func (h *historyCheck) checkDamagedReferences(ctx context.Context, firm string, 
 		case !isUsed[index]:
 			h.refusals[row.Line] = row.DamageErr
 		case errors.Is(row.DamageErr, lookalike.ErrRounded) || errors.Is(row.DamageErr, lookalike.ErrExponent) || errors.Is(row.DamageErr, lookalike.ErrErrorValue):
-			h.refusals[row.Line] = fmt.Errorf("reference %.80q %w", row.Reference, errAmbiguousReference)
+			h.refusals[row.Line] = fmt.Errorf("%s %w", describeNames(row), errAmbiguousReference)
 		default:
 			h.executedDamagedLines = append(h.executedDamagedLines, row.Line)
 		}
 	}
 	return nil
+}
+
+func describeNames(row *tablefile.TransferRow) string {
+	if tradeID := row.Options.GetFields().TradeID; tradeID != "" {
+		return fmt.Sprintf("reference %.80q or trade_id %.80q", row.Reference, tradeID)
+	}
+	return fmt.Sprintf("reference %.80q", row.Reference)
 }
 
 // findLookupError returns why rows must not be sent, or nil.
@@ -217,11 +235,20 @@ func (f *File) findLookupError(rows []tablefile.TransferRow) error {
 	return nil
 }
 
-// FindNameError returns the refusal of the first row with a name that is not known or a damaged reference, or nil.
+// FindNameError returns the refusal of the first row with a name that is not known, or nil.
 func (f *File) FindNameError() error {
+	return f.findRowError(func(row *tablefile.TransferRow) error { return row.NameErr })
+}
+
+// FindDamageError returns the refusal of the first row with a damaged reference or trade id, or nil. It stands only if that is unused.
+func (f *File) FindDamageError() error {
+	return f.findRowError(func(row *tablefile.TransferRow) error { return row.DamageErr })
+}
+
+func (f *File) findRowError(getError func(*tablefile.TransferRow) error) error {
 	for index := range f.Rows {
-		if row := &f.Rows[index]; row.NameErr != nil || row.DamageErr != nil {
-			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: cmp.Or(row.NameErr, row.DamageErr)})
+		if err := getError(&f.Rows[index]); err != nil {
+			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: f.Rows[index].Line, Cause: err})
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package payment
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -56,23 +57,25 @@ func (f *File) newTradeRequest(trade rowRange) client.ActionRequest {
 	for _, leg := range legs {
 		post.Rows = append(post.Rows, action.GroupRow{Debit: leg.Debit, Credit: leg.Credit, Amount: leg.Amount, Asset: leg.Asset})
 	}
-	// The file's reader has refused every damaged reference and trade id that has no text marker.
+	// CompareWithHistory has refused every unused damaged reference and trade id that has no text marker.
 	return client.ActionRequest{Reference: legs[0].Reference, Action: post, IsReferenceOriginal: true}
 }
 
-// checkOriginalTrades is CompareWithHistory for a trade file.
-func (f *File) checkOriginalTrades(ctx context.Context, c *client.Client) (refusal, err error) {
-	trades := f.listTrades()
-	requests := make([]client.ActionRequest, len(trades))
+// checkTrades is CompareWithHistory for a trade file.
+func (h *historyCheck) checkTrades(ctx context.Context) error {
+	f, trades := h.file, h.file.listTrades()
+	requests, firstLegs := make([]client.ActionRequest, len(trades)), make([]*tablefile.TransferRow, len(trades))
 	for index, trade := range trades {
-		requests[index] = f.newTradeRequest(trade)
+		requests[index], firstLegs[index] = f.newTradeRequest(trade), &f.Rows[trade.first]
 	}
-	refusals, err := CheckOriginalPosts(ctx, c, f.firms[0], requests)
-	refusalsByLine := map[int]error{}
+	if err := h.checkDamagedReferences(ctx, f.firms[0], firstLegs); err != nil {
+		return fmt.Errorf("look up earlier trades: %w", err)
+	}
+	refusals, err := CheckOriginalPosts(ctx, h.client, f.firms[0], requests)
 	for index, refusal := range refusals {
-		refusalsByLine[f.Rows[trades[index].first].Line] = refusal
+		h.refusals[firstLegs[index].Line] = refusal
 	}
-	return f.joinRefusals(refusalsByLine), err
+	return err
 }
 
 func (s *Settlement) postTrades(ctx context.Context, c *client.Client) {

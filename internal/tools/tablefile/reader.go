@@ -65,7 +65,7 @@ type Options struct {
 	FindFirm func(text string) (*client.Firm, error)
 	// DefersNameErrors sets TransferRow.NameErr of a payment, instead of refusing the file.
 	DefersNameErrors bool
-	// DefersDamageErrors makes ReadPayments set TransferRow.DamageErr, instead of refusing the file.
+	// DefersDamageErrors makes ReadPayments and ReadTrades set TransferRow.DamageErr, instead of refusing the file.
 	DefersDamageErrors bool
 	// Deadline and CanWait apply to the rows whose deadline or wait is empty.
 	Deadline types.Time

@@ -39,6 +39,22 @@ func (t *tableReader) parseDeferredReference(column int) (reference string, dama
 	return ParseReference(cell), damageErr
 }
 
+// parseName returns the current row's reference or trade id, and its refusal if that is deferred.
+func (r *transferReader) parseName(column int) (text string, damageErr error) {
+	if r.options.DefersDamageErrors {
+		return r.table.parseDeferredReference(column)
+	}
+	return r.table.parseReference(column), nil
+}
+
+// confirmDamage follows the last row. It returns damageErr, which parseDeferredReference returned for column, unless that is void.
+func (t *tableReader) confirmDamage(column int, damageErr error) error {
+	if t.precisions[column].hasExactLongNumber && errors.Is(damageErr, lookalike.ErrRounded) {
+		return nil
+	}
+	return damageErr
+}
+
 // CheckRepeatedReferences refuses a row that the ledger would take for a duplicate of another row of its firm.
 // isExecuted reports whether a row's exact reference is used. Two lookalikes that an earlier rule executed are both repeats.
 func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string, isExecuted func(*TransferRow) (bool, error)) error {

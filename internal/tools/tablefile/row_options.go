@@ -120,7 +120,8 @@ func (r *transferReader) parseOptions(row *TransferRow) (err error) {
 	}
 	firmColumn := creditFirmColumn
 	if r.isTradeFile {
-		firmColumn, fields.TradeID = counterpartyColumn, table.parseReference(tradeIDColumn)
+		firmColumn = counterpartyColumn
+		fields.TradeID, r.tradeIDDamageErr = r.parseName(tradeIDColumn)
 	}
 	if table.rowError != nil {
 		return table.rowError

@@ -39,16 +39,21 @@ type tradeCollector struct {
 func ReadTrades(input io.Reader, options Options) ([]TransferRow, Layout, error) {
 	reader := &transferReader{options: options, isTradeFile: true}
 	trades := &tradeCollector{referenceLines: map[string]int{}, tradeLines: map[string]int{}}
+	var tradeIDDamageErrs []error
 	layout, err := reader.scanRows(input, func(row TransferRow) error {
 		if err := trades.addLeg(row); err != nil {
 			return err
 		}
+		tradeIDDamageErrs = append(tradeIDDamageErrs, reader.tradeIDDamageErr)
 		return reader.end.addRow(trades.legCount > 1)
 	})
 	if err != nil {
 		return nil, layout, err
 	}
 	rows := trades.rows
+	for index := range rows {
+		rows[index].DamageErr = cmp.Or(reader.table.confirmDamage(referenceColumn, rows[index].DamageErr), reader.table.confirmDamage(tradeIDColumn, tradeIDDamageErrs[index]))
+	}
 	return rows, layout, cmp.Or(options.Expected.checkRows(rows), reader.end.checkLastCell(rows[len(rows)-1].Asset),
 		reader.end.checkLastUnit(trades.legCount < types.MaxGroupTransfers))
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -74,7 +73,7 @@ type TransferRow struct {
 	HasDefaultCredit bool
 	// NameErr says that credit_firm is not known, or has no default account. The row is valid only if it was executed earlier.
 	NameErr error
-	// DamageErr says that a spreadsheet has probably changed the reference. The row is valid only if it was executed earlier.
+	// DamageErr says that a spreadsheet has probably changed the reference or the trade id. The row is valid only if it was executed earlier.
 	DamageErr error
 	// Offset is the row's scheduled time, from the start of the run.
 	Offset time.Duration
@@ -82,6 +81,8 @@ type TransferRow struct {
 
 // transferReader reads the rows of one payment file or workload.
 type transferReader struct {
+	// tradeIDDamageErr is TransferRow.DamageErr for the trade id of the current row.
+	tradeIDDamageErr error
 	// isTradeFile selects listTradeColumns.
 	isTradeFile       bool
 	table             *tableReader
@@ -147,11 +148,7 @@ func (r *transferReader) parseRow() (TransferRow, error) {
 	if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 		table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 	}
-	if r.options.DefersDamageErrors {
-		row.Reference, row.DamageErr = table.parseDeferredReference(referenceColumn)
-	} else {
-		row.Reference = table.parseReference(referenceColumn)
-	}
+	row.Reference, row.DamageErr = r.parseName(referenceColumn)
 	if text := table.getCell(offsetColumn); text != "" {
 		var err error
 		if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
@@ -199,10 +196,8 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 	if err != nil {
 		return rows, layout, err
 	}
-	for index := 0; index < len(rows) && reader.table.precisions[referenceColumn].hasExactLongNumber; index++ {
-		if errors.Is(rows[index].DamageErr, lookalike.ErrRounded) {
-			rows[index].DamageErr = nil
-		}
+	for index := range rows {
+		rows[index].DamageErr = reader.table.confirmDamage(referenceColumn, rows[index].DamageErr)
 	}
 	if err := options.Expected.checkRows(rows); err != nil {
 		return rows, layout, err

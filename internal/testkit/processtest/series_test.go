@@ -1,0 +1,62 @@
+package processtest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+)
+
+func TestNextReferenceOfASeriesIsNotRefused(t *testing.T) {
+	c := startConsortium(t)
+	series := [][]string{
+		{"RENT", "RENT 2", "RENT-3", "RENT Feb", "RENT second", "RENT 2027-03"},
+		{"INV-7", "INV-7/2", "INV-7 (2)", "INV-7 part 2", "INV-7 part 3", "INV-7-B", "INV-7-C", "INV-7C", "INV-7 II", "INV-7 March", "APR INV-7", "2027-05 INV-7"},
+		{"1", "1-2", "RENT-2027-01"},
+		{"LOAN-8", "LOAN-8-Б", "LOAN-8 febrero", "LOAN-8 februari", "LOAN-8 pago 2", "LOAN-8 set", "LOAN-8 二月", "LOAN-8 IV", "LOAN-8 V", "LOAN-8 IX", "LOAN-8 X"},
+		{"LOAN-9", "LOAN-9 set", "LOAN-9 out", "LOAN-9 XIX", "LOAN-9 XX", "LOAN-9 paye 2", "LOAN-9 paye 3"},
+		{"27.001", "27.001.1", "27.001,2"},
+		{"15 May", "15 June", "15-JUL", "August 15"},
+		{"FEE", "FEE 10/01", "FEE 10/02"},
+	}
+	const maxLength, firmCount = 12, 4
+	for _, format := range []string{"INV-%d", "%d", "%06d", "rent %d", "2027-%02d", "2027-%02d-01", "2027-01-%02d", "7.%d1", "%d:30", "row-%d"} {
+		var references []string
+		for number := 1; number <= maxLength; number++ {
+			references = append(references, fmt.Sprintf(format, number))
+		}
+		series = append(series, references)
+	}
+	// Each series has its own amount, and two with a common reference have different payers. A file has one payment of each.
+	for step := range maxLength {
+		var rows []string
+		for index, references := range series {
+			if step < len(references) {
+				reference, firm := references[step], index%firmCount+1
+				if lookalike.CheckDamage(reference) != nil {
+					reference = "'" + reference
+				}
+				rows = append(rows, fmt.Sprintf("%d01,%[1]d02,%d,USD,%q", firm, index+1, reference))
+			}
+		}
+		if output := c.submitRows(0, "", rows...); strings.Contains(output, "earlier submission") {
+			t.Errorf("payment %d of a series is a repeat: %s", step+1, output)
+		}
+	}
+}
+
+// These are the files that TestNextReferenceOfASeriesIsNotRefused must pay, from a desk that means a note.
+func TestNoteThatOnlyCountsIsRefused(t *testing.T) {
+	c := startConsortium(t)
+	c.submitRows(0, "", "101,201,1,USD,INV-7", "101,201,2,USD,FEE")
+	var violation error
+	for _, row := range []string{"101,201,1,USD,INV-7 (2)", "101,201,2,USD,FEE 10/01"} {
+		if devnettest.NewCommand(t, "transfer", "submit", writeTemporaryFile(t, "noted.csv", paymentHeader+row+",\n"), "--devnet", c.Directory).Run() == nil {
+			violation = fmt.Errorf("the row %q pays again", row)
+		}
+	}
+	knownissue.ExpectFailure(t, "counting-note-pays-twice", violation)
+}
