@@ -105,10 +105,12 @@ spec:
             matchLabels: {kubernetes.io/metadata.name: monitoring}
 ---
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: gateway
 spec:
+  serviceName: gateway
+  podManagementPolicy: Parallel
   replicas: 2
   selector:
     matchLabels: {app: gateway}
@@ -146,7 +148,10 @@ spec:
       volumes:
         - {name: config, secret: {secretName: gateway, defaultMode: 288}}
         - {name: tls, secret: {secretName: gateway-tls, defaultMode: 288}}
-        - {name: state, emptyDir: {}}
+  # The saved blocks and the proofs of a fork must outlast a pod.
+  volumeClaimTemplates:
+    - metadata: {name: state}
+      spec: {accessModes: [ReadWriteOncePod], resources: {requests: {storage: 1Gi}}}
 ---
 apiVersion: v1
 kind: Service

@@ -380,7 +380,7 @@ func (r *Report) addAlarms(o *Observation) {
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
 		{o.IsArchiveIncomplete, "This node lacks heights that it has pruned, because its archive lacks them. The writer repairs single objects by itself. " +
 			"If the whole archive is gone, mount it or run zuvaro archive repair; the log has the cause. Replace no other disk of this firm."},
-		{o.IsArchiveUnchecked, "This node's archive has not answered, so it may lack the pruned heights. Its log has the cause. Replace no other disk."},
+		{o.IsArchiveUnchecked, "This node's archive has not answered or is still being verified, so it may lack the pruned heights. Its log has any failure. Replace no other disk."},
 		{isBackfilling && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk of this firm until it has finished."},
 		{o.State.LacksHistory && o.IsBackfillStalled, "This node lacks heights that no peer supplies: " + o.MissingHeights +
 			". Bring back a node or an archive that has them, and replace no other disk."},

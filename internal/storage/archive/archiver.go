@@ -72,7 +72,7 @@ type ArchiverConfig struct {
 
 // Archiver prunes a store against an archive, which the nodes of a firm share. That of the writer also adds to the archive,
 // scrubs it and repairs it; the others never write to it.
-// On disk it keeps only the location: every step can be repeated, and the manifest records only
+// On disk it keeps only the location, and the damaged and skipped heights: every step can be repeated, and the manifest records only
 // objects that were read back and verified.
 type Archiver struct {
 	ArchiverConfig
@@ -103,6 +103,7 @@ type Archiver struct {
 	// unindexedShardCounts has that number for the archived logs that the node did not hold at the start of the scrub's pass.
 	unindexedShardCounts map[referencelog.ID]int64
 
+	skipped  skippedHeights
 	reports  reportQueue
 	problems segmentProblems
 	// savedProblems is the content of the file damageFileName.
@@ -125,6 +126,7 @@ func NewArchiver(config ArchiverConfig) *Archiver {
 	}
 	a.archiver = a
 	a.loadProblems()
+	a.loadSkippedHeights()
 	return a
 }
 
@@ -154,8 +156,9 @@ func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
 func (a *Archiver) Run(ctx context.Context) {
 	a.throttle.isEnabled, a.scrub.dueTime = true, time.Now().Add(a.Scrub.StartDelay)
 	// Each task has its own delay, so that a repair that keeps failing does not delay the scrub.
-	for archiveRetry, scrubRetry := new(retryState), new(retryState); ; {
+	for archiveRetry, skippedRetry, scrubRetry := new(retryState), new(retryState), new(retryState); ; {
 		a.runTaskIfDue(ctx, a.ArchiveAndPrune, archiveRetry)
+		a.runTaskIfDue(ctx, a.verifySkippedSegments, skippedRetry)
 		a.runTaskIfDue(ctx, a.scrubDueSegments, scrubRetry)
 		a.updateStall()
 		if wait.ForDelay(ctx, checkInterval) != nil {
@@ -265,7 +268,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 	a.isBranchChecked = false
 	clear(a.shardCounts)
 	manifest, err := a.readOwnManifest(ctx, a.chainID)
-	isRebuilt, mode := false, WriteMode(!errors.Is(err, errMissingObject))
+	isRebuilt := false
 	if errors.Is(err, errDamagedManifest) {
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
@@ -300,7 +303,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
 	if manifest.computeChecksum() != a.manifestChecksum {
-		return a.writeManifest(ctx, mode, *manifest)
+		return a.saveManifest(ctx, *manifest)
 	}
 	a.setManifest(manifest)
 	return nil
@@ -356,17 +359,14 @@ func (a *Archiver) checkBackfillProgress() error {
 }
 
 func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
-	return a.writeManifest(ctx, ReplaceObject, manifest)
-}
-
-func (a *Archiver) writeManifest(ctx context.Context, mode WriteMode, manifest Manifest) error {
-	if err := a.checkManifestUnchanged(ctx); err != nil {
+	mode, err := a.compareManifest(ctx)
+	if err != nil {
 		return err
 	}
 	if a.Genesis.Version < uint8(types.Protocol5) && a.State.GetView().Protocol >= types.Protocol5 {
 		manifest.Version = upgradedManifestVersion
 	}
-	err := writeManifest(ctx, a.Bucket, mode, manifest)
+	err = writeManifest(ctx, a.Bucket, mode, manifest)
 	// A write that reports an error may have taken effect.
 	if a.isManifestStale = err != nil; err == nil {
 		a.setManifest(&manifest)
@@ -570,7 +570,6 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, 
 	} else if !errors.Is(err, ErrInvalid) && !isReadError(err) {
 		return err
 	}
-	source.isReplacement = mode == ReplaceObject
 	return a.getGuardedBucket().WriteObject(ctx, getSegmentName(heights), mode, func(writer io.Writer) error {
 		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
 			if err := a.throttle.pauseIfDue(ctx); err != nil {

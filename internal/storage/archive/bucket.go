@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // ErrInvalid is the cause of every error for an object that is missing, damaged or not authentic. Other
@@ -29,14 +31,39 @@ func newInvalidError(cause error) error {
 }
 
 // WriteMode says what a write does to an existing object.
-type WriteMode bool
+type WriteMode struct {
+	isReplacement bool
+	// expectedHash, unless it is zero, is the SHA-256 of the only content that may be replaced.
+	expectedHash types.Hash
+}
 
-const (
+var (
 	// CreateObject fails with fs.ErrExist if the object exists when the write completes.
-	CreateObject WriteMode = false
-	// ReplaceObject is for the manifest, and for an object that was read and found invalid.
-	ReplaceObject WriteMode = true
+	CreateObject = WriteMode{}
+	// ReplaceObject is for an object that was read and found invalid.
+	ReplaceObject = WriteMode{isReplacement: true}
 )
+
+// newSwapMode returns the mode of a compare-and-swap of a small object. The write fails with errObjectReplaced
+// unless the object has expectedHash when it completes.
+func newSwapMode(expectedHash types.Hash) WriteMode {
+	return WriteMode{isReplacement: true, expectedHash: expectedHash}
+}
+
+// getRepairMode returns the mode for an object whose check has failed with checkErr.
+func getRepairMode(checkErr error) WriteMode {
+	return WriteMode{isReplacement: !errors.Is(checkErr, errMissingObject)}
+}
+
+// checkReplacedContent fails unless object, which it closes, has m.expectedHash.
+func (m WriteMode) checkReplacedContent(object *vfs.Reader) error {
+	defer object.Close()
+	data, err := readRange(object, 0, min(object.Size(), maxSmallObjectBytes))
+	if err == nil && crypto.HashBytes(data) != m.expectedHash {
+		return errObjectReplaced
+	}
+	return err
+}
 
 const (
 	// lockFileName is the file that serializes the renames of all processes in a DirectoryBucket. With a dot and a number, it reserves
@@ -114,6 +141,14 @@ func (b DirectoryBucket) renameUpload(ctx context.Context, temporaryPath, path s
 			return errors.Join(fs.ErrExist, file.Close())
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	} else if mode != ReplaceObject {
+		file, err := vfs.OpenReader(b.FileSystem, path)
+		if err == nil {
+			err = mode.checkReplacedContent(file)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -194,7 +229,7 @@ func writeSmallObject(ctx context.Context, bucket Bucket, name string, mode Writ
 func ensureObject(name string, check func() error, write func(WriteMode) error) error {
 	err := check()
 	if errors.Is(err, ErrInvalid) {
-		if writeErr := write(WriteMode(!errors.Is(err, errMissingObject))); writeErr != nil && !errors.Is(writeErr, fs.ErrExist) {
+		if writeErr := write(getRepairMode(err)); writeErr != nil && !errors.Is(writeErr, fs.ErrExist) {
 			return fmt.Errorf("%w %s: %w (reading it gave: %s)", errRepairFailed, name, writeErr, err.Error())
 		}
 		err = check()

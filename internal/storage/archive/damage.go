@@ -57,11 +57,11 @@ func (a *Archiver) ListLostHeights() store.RangeSet {
 }
 
 // ListUncheckedHeights returns the heights that only the archive should hold, from the start or an outage until it has
-// listed its segments. They are not known to be lost, so nothing repairs them.
+// listed its segments, and the skipped ones that await their verification. They are not known to be lost, so nothing repairs them.
 func (a *Archiver) ListUncheckedHeights() store.RangeSet {
 	prunedHeight := a.Store.GetPrunedHeight()
 	if prunedHeight == 0 || a.isListed.Load() {
-		return nil
+		return a.listAwaitedHeights(prunedHeight)
 	}
 	return store.RangeSet{{First: 1, Last: prunedHeight}}.Subtract(a.Store.GetRanges())
 }

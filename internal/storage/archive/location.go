@@ -98,7 +98,8 @@ func mayHaveRelativePath(path, relativePath string) bool {
 }
 
 // RecordRestoredLocation precedes a restore. If config.Settings.Location has an archive, the node then waits for it, as well as for
-// those that are recorded already. Of the other fields of config, it needs only Source, FileSystem, DataDirectory and HomeDirectory.
+// those that are recorded already, and verifies the heights that the restore leaves there.
+// Of the other fields of config, it needs only Source, FileSystem, DataDirectory and HomeDirectory.
 func RecordRestoredLocation(ctx context.Context, config ArchiverConfig) error {
 	if _, err := ReadManifest(ctx, config.Bucket, config.Genesis.GetChainID()); err != nil {
 		if segments, _ := listSegments(ctx, config.Bucket); len(segments) == 0 {
@@ -106,6 +107,9 @@ func RecordRestoredLocation(ctx context.Context, config ArchiverConfig) error {
 		}
 	}
 	a := &Archiver{ArchiverConfig: config}
+	if err := a.saveSkippedHeights(types.MaxExactInteger); err != nil {
+		return err
+	}
 	recorded, readErr := a.readLocationFile()
 	current, err := a.encodeLocation(a.Settings)
 	entries := splitLocationFile(recorded)
@@ -211,19 +215,26 @@ func (a *Archiver) readFirstEntry(ctx context.Context, heights store.Range) (fir
 // checkManifestUnchanged precedes every write and all pruning, so that neither acts on the
 // content of another archive than the one that is at the location now. A node that only reads adopts the writer's additions.
 func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
+	_, err := a.compareManifest(ctx)
+	return err
+}
+
+// compareManifest is checkManifestUnchanged, which also returns the mode that replaces only the manifest that it has read.
+func (a *Archiver) compareManifest(ctx context.Context) (WriteMode, error) {
 	var checksum types.Hash
-	if stored, err := a.readOwnManifest(ctx, a.chainID); err == nil {
+	stored, err := a.readOwnManifest(ctx, a.chainID)
+	if err == nil {
 		if checksum = stored.Checksum; !a.isWriter && stored.extends(a.manifest) {
 			a.setManifest(stored)
 		}
 	} else if !isManifestLost(err) {
-		return err
+		return CreateObject, err
 	}
 	if checksum != a.manifestChecksum {
 		a.isManifestStale = true
-		return errManifestChanged
+		return CreateObject, errManifestChanged
 	}
-	return nil
+	return getManifestWriteMode(stored, err), nil
 }
 
 // guardedBucket is a Bucket that writes an object only if checkWrite succeeds immediately before.

@@ -40,6 +40,8 @@ type Manifest struct {
 	// Snapshots is ascending. The last may be above LastHeight, and is then not usable yet.
 	Snapshots []SnapshotInfo `json:"snapshots"`
 	Checksum  types.Hash     `json:"checksum"`
+	// objectHash is the SHA-256 of the object that ReadManifest has decoded.
+	objectHash types.Hash
 }
 
 // SnapshotInfo names the snapshot of the state after Height.
@@ -75,7 +77,19 @@ func ReadManifest(ctx context.Context, bucket Bucket, chainID types.Hash) (*Mani
 		return nil, describeObject(manifestName, err)
 	}
 	manifest, err := decodeManifest(data, chainID)
-	return manifest, describeObject(manifestName, newInvalidError(err))
+	if err != nil {
+		return nil, describeObject(manifestName, newInvalidError(err))
+	}
+	manifest.objectHash = crypto.HashBytes(data)
+	return manifest, nil
+}
+
+// getManifestWriteMode returns the mode that replaces only the manifest whose read has returned stored and readErr.
+func getManifestWriteMode(stored *Manifest, readErr error) WriteMode {
+	if readErr != nil {
+		return getRepairMode(readErr)
+	}
+	return newSwapMode(stored.objectHash)
 }
 
 func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {

@@ -49,7 +49,8 @@ func getFirstNeededHeight(state *chain.State, retainHeights uint64) types.Height
 }
 
 // pruneNextSegment verifies a segment in full immediately before it gives up a local copy, because the object may have been
-// lost or damaged since it was written. Of segments without a local copy it reads only the outlines.
+// lost or damaged since it was written. Of segments without a local copy it reads only the outlines, and
+// verifySkippedSegments the rest.
 func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err error) {
 	heights := a.manifest.getSegmentRange(a.Store.GetPrunedHeight() + 1)
 	prunableHeight, err := a.getExpiredHeight()
@@ -74,6 +75,11 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 			return false, err
 		}
 		lastHeight = heights.Last
+	} else {
+		if err := a.saveSkippedHeights(lastHeight); err != nil {
+			return false, err
+		}
+		a.skipped.last.Store(uint64(lastHeight))
 	}
 	if a.SyncDerivedData != nil {
 		if isSynced, err := a.SyncDerivedData(ctx, lastHeight); !isSynced || err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"log/slog"
 	"runtime"
@@ -338,10 +339,20 @@ func (r *rebuilder) rebuildAccountsFile(ctx context.Context) error {
 
 // rebuildRoot writes the genesis and the manifest.
 func (r *rebuilder) rebuildRoot(ctx context.Context) error {
-	bucket, manifest := r.target.Bucket, r.target.manifest
-	if err := ensureGenesisObject(ctx, r.target.Source, bucket, keepError); err != nil {
+	if err := ensureGenesisObject(ctx, r.target.Source, r.target.Bucket, keepError); err != nil {
 		return err
 	}
+	for attempt := 1; ; attempt++ {
+		err := r.mergeManifest(ctx)
+		if attempt == maxSmallObjectAttempts || (!errors.Is(err, errObjectReplaced) && !errors.Is(err, fs.ErrExist)) {
+			return err
+		}
+	}
+}
+
+// mergeManifest fails if a node writes the manifest meanwhile.
+func (r *rebuilder) mergeManifest(ctx context.Context) error {
+	bucket, manifest := r.target.Bucket, r.target.manifest
 	current, err := ReadManifest(ctx, bucket, manifest.ChainID)
 	if err == nil && current.LastHeight >= manifest.LastHeight && current.SegmentHeights == manifest.SegmentHeights { // The writer has gone on.
 		later := slices.DeleteFunc(current.Snapshots, func(info SnapshotInfo) bool { return info.Height <= manifest.LastHeight })
@@ -356,5 +367,5 @@ func (r *rebuilder) rebuildRoot(ctx context.Context) error {
 	if current != nil && current.Checksum == manifest.computeChecksum() {
 		return nil
 	}
-	return writeManifest(ctx, bucket, ReplaceObject, *manifest)
+	return writeManifest(ctx, bucket, getManifestWriteMode(current, err), *manifest)
 }

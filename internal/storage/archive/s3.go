@@ -97,8 +97,12 @@ func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, er
 	if err != nil {
 		return nil, fmt.Errorf("S3 bucket %s: %w", b.name, err)
 	}
+	return b.newReader(ctx, key, info), nil
+}
+
+func (b *s3Bucket) newReader(ctx context.Context, key string, info minio.ObjectInfo) *vfs.Reader {
 	object := &s3Object{ctx: ctx, bucket: b, key: key, entityTag: info.ETag, size: info.Size}
-	return &vfs.Reader{SectionReader: io.NewSectionReader(object, 0, info.Size), Closer: io.NopCloser(nil)}, nil
+	return &vfs.Reader{SectionReader: io.NewSectionReader(object, 0, info.Size), Closer: io.NopCloser(nil)}
 }
 
 func (b *s3Bucket) ListObjects(ctx context.Context, directory string) (names []string, err error) {

@@ -85,28 +85,52 @@ func (u *s3Upload) sendPart() (err error) {
 	return err
 }
 
-// completeObject makes the object visible.
-func (u *s3Upload) completeObject(mode WriteMode) (err error) {
-	var options minio.PutObjectOptions
-	if mode == CreateObject {
-		options.SetMatchETagExcept("*")
+// completeObject makes the object visible. It checks the condition of mode itself too, because a service may ignore the header.
+func (u *s3Upload) completeObject(mode WriteMode) error {
+	options, err := u.checkCondition(mode)
+	if err != nil {
+		return err
 	}
+	err = u.sendCompletion(options)
+	switch statusCode := minio.ToErrorResponse(err).StatusCode; {
+	case mode == CreateObject && statusCode == http.StatusPreconditionFailed:
+		return fmt.Errorf("%w: %w", fs.ErrExist, err)
+	case mode != ReplaceObject && (statusCode == http.StatusPreconditionFailed || statusCode == http.StatusNotImplemented):
+		// If the condition still holds, the service does not support its header.
+		if _, err := u.checkCondition(mode); err != nil {
+			return err
+		}
+		return u.sendCompletion(minio.PutObjectOptions{})
+	}
+	return err
+}
+
+// checkCondition fails if mode does not allow the write now, and returns the options that make the service check that again.
+func (u *s3Upload) checkCondition(mode WriteMode) (options minio.PutObjectOptions, err error) {
+	if mode == ReplaceObject {
+		return options, nil
+	}
+	info, err := u.bucket.client.StatObject(u.ctx, u.bucket.name, u.key, minio.StatObjectOptions{})
+	switch {
+	case mode == CreateObject && minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+		options.SetMatchETagExcept("*")
+		return options, nil
+	case err != nil:
+		return options, err
+	case mode == CreateObject:
+		return options, fs.ErrExist
+	default:
+		options.SetMatchETag(info.ETag)
+		return options, mode.checkReplacedContent(u.bucket.newReader(u.ctx, u.key, info))
+	}
+}
+
+func (u *s3Upload) sendCompletion(options minio.PutObjectOptions) (err error) {
 	client, bucketName := u.bucket.client, u.bucket.name
 	if u.uploadID == "" {
 		_, err = client.PutObject(u.ctx, bucketName, u.key, bytes.NewReader(u.buffer), int64(len(u.buffer)), u.computeChecksum(), "", options)
 	} else {
 		_, err = client.CompleteMultipartUpload(u.ctx, bucketName, u.key, u.uploadID, u.parts, options)
-	}
-	switch statusCode := minio.ToErrorResponse(err).StatusCode; {
-	case mode == CreateObject && statusCode == http.StatusPreconditionFailed:
-		return fmt.Errorf("%w: %w", fs.ErrExist, err)
-	case mode == CreateObject && statusCode == http.StatusNotImplemented: // The service has no conditional writes.
-		if _, statErr := client.StatObject(u.ctx, bucketName, u.key, minio.StatObjectOptions{}); statErr == nil {
-			return fs.ErrExist
-		} else if minio.ToErrorResponse(statErr).Code != minio.NoSuchKey {
-			return statErr
-		}
-		return u.completeObject(ReplaceObject)
 	}
 	return err
 }

@@ -22,8 +22,6 @@ const (
 // object that it replaces, else from peers.
 type segmentSource struct {
 	*Archiver
-	// isReplacement says that an object may exist, so that the log's entries too are authenticated before the write.
-	isReplacement bool
 	// previous is nil if the replaced object has no readable frame table.
 	previous *segmentReader
 	frame    store.Range
@@ -37,7 +35,7 @@ type segmentSource struct {
 
 func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*entry, error) {
 	archived, err := readStoredEntry(s.Store, height)
-	if err == nil && s.isReplacement {
+	if err == nil { // Even a creation can replace an object, if the storage ignores its condition.
 		err = s.checkEntry(archived)
 	}
 	if err == nil && archived.confirm == nil { // Another node may have archived a certificate that this one lacks.

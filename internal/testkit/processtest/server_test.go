@@ -145,3 +145,12 @@ func TestLostQuorumAndAMissingValidatorKeyAreLogged(t *testing.T) {
 	devnettest.Restart(t, s.cluster, "v001", "v002", "v003")
 	s.waitForLog("blocks are committed again")
 }
+
+// An emptyDir ends with its pod, and a gateway stores its saved blocks and the proofs of a fork.
+func TestKubernetesManifestKeepsEveryWritableVolume(t *testing.T) {
+	manifest, err := os.ReadFile("../../../deploy/kubernetes.yaml")
+	requireNoError(t, err)
+	if strings.Contains(string(manifest), "emptyDir") {
+		t.Error("deploy/kubernetes.yaml has an emptyDir volume, expected only volume claims and secrets")
+	}
+}
