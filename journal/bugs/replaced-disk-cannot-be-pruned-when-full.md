@@ -10,7 +10,7 @@
 
 **Cost.** One short log file and two more syncs for each compacted file. Only a backfilled log has those.
 
-**Still open.** The case held in one run, and failed in a second on an overloaded machine, where the log grew from 70 to 76 MiB. The likely cause is that the copies of one file exceed the reserve, which by default allows 64 MiB against up to 96. `TestDiskWithoutSpaceForCopiesIsPruned` shows that, and is expected to fail.
-Not tried: a reserve of one whole log file, or no compaction without space for it. It was not run at the default sizes.
+**A second cause.** The case then held in one run, and failed in another, where the log grew from 70 to 76 MiB. The copies of one file could exceed the reserve, by default 96 MiB against 64. The failed write ended the log, and with it all pruning.
+The reserve now also has the space to compact one file, up to an eighth of the disk. A file whose copies do not fit waits for a later prune step, and the others are removed meanwhile. That costs 97 MiB of disk. A restart forgets the waiting files, which then stay until their last height is pruned.
 
-**Test.** `TestCompactedSegmentIsRemovedWithoutFurtherHeights`; `TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights` covers the new writes.
+**Test.** `TestCompactedSegmentIsRemovedWithoutFurtherHeights` and `TestDiskWithoutSpaceForCopiesIsPruned`; `TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights` covers the new writes.

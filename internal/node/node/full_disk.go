@@ -12,17 +12,19 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 )
 
 const (
 	// reserveFileName is an empty file with allocated blocks. Pruning must write before it frees anything, and uses them on a full disk.
 	reserveFileName = "disk-reserve"
-	// The reserve has maxReserveBytes, or 1/reserveDivisor of a small disk.
-	maxReserveBytes = 64 << 20
-	reserveDivisor  = 32
+	// The reserve has maxReserveBytes, or 1/reserveDivisor of a small disk, and the space to compact one log file, up to 1/compactionDivisor.
+	maxReserveBytes   = 64 << 20
+	reserveDivisor    = 32
+	compactionDivisor = 8
 	// reserveStepCount allocations make the reserve, so that it takes what is left of a nearly full disk.
 	reserveStepCount = 16
-	// The node resumes, and prunes the rest meanwhile, once resumeFactor times the reserve has been freed.
+	// The node resumes, and prunes the rest meanwhile, once resumeFactor times the base of the reserve has been freed.
 	resumeFactor          = 8
 	freeSpacePollInterval = 500 * time.Millisecond
 	// minStallTimeout bounds the wait for an archive that does not answer, on a disk that has free space again.
@@ -34,14 +36,24 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func getReserveBytes(directory string) int64 {
-	_, sizeBytes := getDiskSpace(directory)
-	return int64(min(maxReserveBytes, sizeBytes/reserveDivisor))
+func getReserveBytes(settings *config.Config) (baseBytes, compactionBytes uint64) {
+	_, sizeBytes := getDiskSpace(settings.DataDirectory)
+	return min(maxReserveBytes, sizeBytes/reserveDivisor), min(uint64(settings.Storage.GetStoreOptions().GetMaxCompactionBytes()), sizeBytes/compactionDivisor)
+}
+
+// getStoreOptions returns the options of the store of a running node.
+func getStoreOptions(settings *config.Config) store.Options {
+	options := settings.Storage.GetStoreOptions()
+	options.GetAvailableBytes = func() uint64 {
+		availableBytes, _ := getDiskSpace(settings.DataDirectory)
+		return availableBytes
+	}
+	return options
 }
 
 // allocateReserve does nothing on a disk without space for the file.
-func allocateReserve(directory string) {
-	path := filepath.Join(directory, reserveFileName)
+func allocateReserve(settings *config.Config) {
+	path := filepath.Join(settings.DataDirectory, reserveFileName)
 	file, err := vfs.OS{}.OpenForWriting(path)
 	if err != nil {
 		if file, err = (vfs.OS{}).Create(path); err != nil {
@@ -49,7 +61,8 @@ func allocateReserve(directory string) {
 		}
 	}
 	defer file.Close()
-	stepBytes := getReserveBytes(directory) / reserveStepCount
+	baseBytes, compactionBytes := getReserveBytes(settings)
+	stepBytes := int64(baseBytes+compactionBytes) / reserveStepCount
 	for step := range int64(reserveStepCount) {
 		file.Preallocate(step*stepBytes, stepBytes)
 	}
@@ -65,17 +78,18 @@ type fullDiskPruner struct {
 	lastEndTime time.Time
 }
 
-// waitForSpace returns once pruning has freed enough space, or less than two reserves within the stall timeout on a disk with free space.
+// waitForSpace returns once pruning has freed enough space, or less than the reserve and its base within the stall timeout on a disk with free space.
 func (p *fullDiskPruner) waitForSpace(ctx context.Context, initialBytes uint64) {
 	directory := p.settings.DataDirectory
-	reserveBytes := uint64(getReserveBytes(directory))
+	baseBytes, compactionBytes := getReserveBytes(p.settings)
+	stepBytes := 2*baseBytes + compactionBytes
 	previousBytes, progressTime := initialBytes, time.Now()
 	for wait.ForDelay(ctx, freeSpacePollInterval) == nil {
 		availableBytes, _ := getDiskSpace(directory)
 		switch {
-		case availableBytes >= initialBytes+resumeFactor*reserveBytes:
+		case availableBytes >= initialBytes+resumeFactor*baseBytes+compactionBytes:
 			return
-		case availableBytes < 2*reserveBytes || availableBytes >= previousBytes+2*reserveBytes: // The released reserve is neither.
+		case availableBytes < stepBytes || availableBytes >= previousBytes+stepBytes: // The released reserve is neither.
 			previousBytes, progressTime = availableBytes, time.Now()
 		case time.Since(progressTime) >= minStallTimeout<<p.stallCount:
 			p.stallCount++
@@ -105,7 +119,7 @@ func (p *fullDiskPruner) pruneWithReserve(ctx context.Context, prune func(contex
 	}
 	cancel()
 	poller.Wait()
-	allocateReserve(directory)
+	allocateReserve(p.settings)
 	p.lastEndTime = time.Now()
 }
 

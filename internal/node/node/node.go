@@ -239,7 +239,7 @@ func (n *node) openReplica(ctx context.Context, halt func(error)) (err error) {
 		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, NewLoop: n.newLoop,
 		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, Metrics: n.metrics.registry,
 		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
-		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
+		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: getStoreOptions(settings),
 		Machine: getMachine(),
 		Hooks: replica.Hooks{
 			OnView: n.updatePeers, OnNewValidators: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,

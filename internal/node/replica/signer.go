@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -46,7 +47,8 @@ func (r *Replica) configureSigner(machineConfig *consensus.Config) (err error) {
 		return nil
 	}
 	path := cmp.Or(r.config.MarkPath, r.config.DataDirectory+".mark")
-	if r.mark.file, r.mark.initial, err = signermark.Open(cmp.Or(r.config.MarkFS, r.config.FS), path, r.view.ChainID); err != nil {
+	r.mark.file, r.mark.initial, err = signermark.Open(cmp.Or(r.config.MarkFS, r.config.FS), path, r.view.ChainID, store.GetLockPath(r.config.DataDirectory))
+	if err != nil {
 		return err
 	}
 	storedRecord := machineConfig.Record

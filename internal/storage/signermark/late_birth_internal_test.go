@@ -2,11 +2,14 @@ package signermark
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -15,9 +18,34 @@ func TestLegacyMarkAfterABlockFromBeforeAnOutageIsNoCopy(t *testing.T) {
 	blockTime := time.Unix(1_800_000_000, 0)
 	origin := Origin{BirthTime: blockTime.Add(time.Minute), modificationTime: blockTime.Add(61 * time.Second), lockBirthTime: blockTime.Add(-time.Hour)}
 	earlier := &consensus.VotingState{Position: consensus.Position{Height: 9}, ParentTime: types.NewTime(blockTime.Add(-time.Second))}
-	var violation error
 	if origin.isCopy(0, &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(blockTime)}, earlier) {
-		violation = errors.New("the original file counts as a copy")
+		t.Error("the original file counts as a copy")
 	}
-	knownissue.ExpectFailure(t, "original-legacy-mark-counts-as-copy", violation)
+}
+
+func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
+	directory := t.TempDir()
+	path, dataLockPath := filepath.Join(directory, "signer.mark"), filepath.Join(directory, "LOCK")
+	chaintest.Must(0, errors.Join(os.WriteFile(path+lockSuffix, nil, 0o600), os.WriteFile(dataLockPath, nil, 0o600)))
+	lockBirthTime := chaintest.Must(ReadOrigin(vfs.OS{}, dataLockPath)).BirthTime
+	if lockBirthTime.IsZero() {
+		t.Skip("the file system stores no birth time")
+	}
+	waitForNextTimestamp()
+	file, _, err := Open(vfs.OS{}, path, chainID)
+	record := newRecord(5)
+	record.ParentTime = types.NewTime(lockBirthTime.Add(time.Millisecond - maxLegacyBirthDelay))
+	chaintest.Must(0, errors.Join(err, file.Write(record)))
+	waitForNextTimestamp()
+	record.Position.Height, file.fileID = 6, 0 // Release 0.5.0 wrote no id.
+	chaintest.Must(0, errors.Join(file.Write(record), file.Close()))
+	for _, isRestored := range []bool{false, true} {
+		if isRestored {
+			chaintest.Must(0, errors.Join(os.Remove(dataLockPath), os.WriteFile(dataLockPath, nil, 0o600)))
+		}
+		file, _, err := Open(vfs.OS{}, path, chainID, dataLockPath)
+		if chaintest.Must(0, errors.Join(err, file.Close())); file.IsCopy() != isRestored {
+			t.Errorf("IsCopy is %t, expected %t", file.IsCopy(), isRestored)
+		}
+	}
 }

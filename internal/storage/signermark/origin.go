@@ -22,7 +22,7 @@ type Origin struct {
 	// BirthTime is zero if the file system does not store it.
 	BirthTime, modificationTime time.Time
 	inode                       uint64
-	// lockBirthTime is that of the mark's lock file, which no release replaces.
+	// lockBirthTime is the latest of the lock files of the mark and of the data directory, which no release replaces.
 	lockBirthTime time.Time
 }
 
@@ -50,7 +50,7 @@ func (o Origin) getID() uint64 {
 
 // isCopy reports whether the file is not the one into which storedID was written with mark. earlier is the other slot, or nil.
 // Release 0.5.0 wrote 0. Its file is a copy if it was modified before its birth, got two heights at once, or was born after both were marked.
-// It replaced the file after each start, so an original with one height can be born late; a copy's lock file is then born late too.
+// It replaced the file after each start, so an original can be born late too, after a stall. But a restore also gives a new lock file.
 func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bool {
 	if storedID != 0 {
 		return storedID != o.getID() && storedID != o.inode // An older kernel reports no birth time.
@@ -62,10 +62,8 @@ func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bo
 	isLate := func(birthTime time.Time) bool {
 		return mark.Position.Height > 1 && birthTime.Sub(mark.ParentTime.ToTime()) > maxLegacyBirthDelay
 	}
-	if earlier.Position.Height == mark.Position.Height {
-		return lifetime < 0 || (isLate(o.BirthTime) && isLate(o.lockBirthTime))
-	}
-	return lifetime < minLegacyLifetime || isLate(o.BirthTime)
+	hasTwoHeights := earlier.Position.Height != mark.Position.Height
+	return lifetime < 0 || (hasTwoHeights && lifetime < minLegacyLifetime) || (isLate(o.BirthTime) && isLate(o.lockBirthTime))
 }
 
 // CheckRecord returns why the signer record may be older than the validator's last signature, or nil. mark is the result of Open,

@@ -57,8 +57,8 @@ type File struct {
 }
 
 // Open locks the mark file at path and returns its mark of chainID. The mark is nil if the file is missing, has no
-// intact slot, or belongs to another chain.
-func Open(fileSystem vfs.FS, path string, chainID types.Hash) (*File, *consensus.VotingState, error) {
+// intact slot, or belongs to another chain. dataLockPaths are lock files that a restore of the signer record creates anew.
+func Open(fileSystem vfs.FS, path string, chainID types.Hash, dataLockPaths ...string) (*File, *consensus.VotingState, error) {
 	file := &File{fileSystem: fileSystem, path: path, chainID: chainID}
 	err := fileSystem.CreateDirectory(filepath.Dir(path))
 	if err == nil {
@@ -67,14 +67,14 @@ func Open(fileSystem vfs.FS, path string, chainID types.Hash) (*File, *consensus
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the signer mark %s: %w", path, err)
 	}
-	mark, err := file.readMark()
+	mark, err := file.readMark(append([]string{path + lockSuffix}, dataLockPaths...))
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("read the signer mark %s: %w", path, err), file.Close())
 	}
 	return file, mark, nil
 }
 
-func (f *File) readMark() (highest *consensus.VotingState, err error) {
+func (f *File) readMark(lockPaths []string) (highest *consensus.VotingState, err error) {
 	content, err := vfs.ReadFile(f.fileSystem, f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -98,10 +98,14 @@ func (f *File) readMark() (highest *consensus.VotingState, err error) {
 		return nil, nil
 	}
 	origin, err := ReadOrigin(f.fileSystem, f.path)
-	lockOrigin, lockErr := ReadOrigin(f.fileSystem, f.path+lockSuffix)
-	origin.lockBirthTime = lockOrigin.BirthTime
+	for _, path := range lockPaths {
+		lockOrigin, lockErr := ReadOrigin(f.fileSystem, path)
+		if err = errors.Join(err, lockErr); lockOrigin.BirthTime.After(origin.lockBirthTime) {
+			origin.lockBirthTime = lockOrigin.BirthTime
+		}
+	}
 	f.isCopy = origin.isCopy(storedID, highest, earlier)
-	return highest, errors.Join(err, lockErr)
+	return highest, err
 }
 
 // IsCopy reports whether Open found the mark in a copy of the file that the validator wrote. The original may have risen since.

@@ -11,11 +11,33 @@ import (
 // maxCompactedPercent of a segment may still be needed for it to be compacted. See journal/log-compaction.md.
 const maxCompactedPercent = 75
 
+// maxCompactionSlackBytes must stay free beside the copies, for the checkpoint that seals them.
+const maxCompactionSlackBytes = 1 << 20
+
+// GetMaxCompactionBytes returns the free space that the compaction of one full segment can need.
+func (o Options) GetMaxCompactionBytes() int64 {
+	return o.SegmentBytes*maxCompactedPercent/100 + o.getCompactionSlackBytes()
+}
+
+func (o Options) getCompactionSlackBytes() int64 { return min(maxCompactionSlackBytes, o.SegmentBytes/4) }
+
+// deferIfDiskIsFull leaves mixed to a later Prune if its copies would fail the log, and with it the pruning of all other segments.
+func (s *Store) deferIfDiskIsFull(mixed mixedSegment) (isDeferred bool) {
+	getAvailableBytes := s.options.GetAvailableBytes
+	if getAvailableBytes == nil || getAvailableBytes() >= uint64(mixed.copyBytes+s.options.getCompactionSlackBytes()) {
+		return false
+	}
+	s.deferredSegments = append(s.deferredSegments, mixed)
+	return true
+}
+
 // mixedSegment is a sealed segment with pruned heights, and with retainedHeights that will not be pruned soon. Backfill writes
 // those: it appends old heights between the newest ones.
 type mixedSegment struct {
 	segment         uint32
 	retainedHeights RangeSet
+	// copyBytes is their size, or 0 before it is known.
+	copyBytes int64
 }
 
 // listMixedSegments returns the segments from which pruning up to lastHeight removes heights, without those from which the
@@ -36,7 +58,7 @@ func (s *logState) listMixedSegments(lastHeight types.Height) (mixedSegments []m
 	slices.Sort(segments)
 	for _, segment := range segments {
 		if heights := retained[segment]; len(heights) > 0 && heights[0].First > nextLastHeight {
-			mixedSegments = append(mixedSegments, mixedSegment{segment, heights})
+			mixedSegments = append(mixedSegments, mixedSegment{segment: segment, retainedHeights: heights})
 		}
 	}
 	return mixedSegments
@@ -49,18 +71,22 @@ func (s *Store) compactSegment(mixed mixedSegment) (isCompacted bool, err error)
 	if err != nil {
 		return false, nil //nolint:nilerr // The reads of its heights report that.
 	}
-	remainingBytes := file.Size() * maxCompactedPercent / 100
-	if err := file.Close(); err != nil {
+	maxCopyBytes := file.Size() * maxCompactedPercent / 100
+	if err := file.Close(); err != nil || s.deferIfDiskIsFull(mixed) {
 		return false, err
 	}
 	byteCounts := map[types.Height]int64{}
+	mixed.copyBytes = 0
 	for _, heights := range mixed.retainedHeights {
 		for height := heights.First; height <= heights.Last; height++ {
 			byteCounts[height], _ = s.CheckHeight(height)
-			if remainingBytes -= byteCounts[height]; remainingBytes < 0 {
+			if mixed.copyBytes += byteCounts[height]; mixed.copyBytes > maxCopyBytes {
 				return false, nil
 			}
 		}
+	}
+	if s.deferIfDiskIsFull(mixed) {
+		return false, nil
 	}
 	unsyncedBytes := int64(0)
 	for _, heights := range mixed.retainedHeights {

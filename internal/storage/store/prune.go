@@ -18,9 +18,10 @@ func (s *Store) GetPrunedHeight() types.Height {
 
 // Prune forgets the heights up to lastHeight, which is below the tip and which the caller has verified
 // in the archive, and removes the segments that hold nothing else. Pruned heights are not missing.
-// Calling it again completes an interrupted removal.
+// Calling it again completes an interrupted removal. It must not run concurrently with itself.
 func (s *Store) Prune(lastHeight types.Height) error {
 	mixedSegments, err := s.removePrunedSegments(lastHeight)
+	mixedSegments, s.deferredSegments = append(mixedSegments, s.deferredSegments...), nil
 	// Each compacted segment is removed before the next is copied, because a full disk has space for few copies.
 	for _, mixed := range mixedSegments {
 		isCompacted, compactErr := s.compactSegment(mixed)

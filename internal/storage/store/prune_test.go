@@ -2,11 +2,9 @@ package store
 
 import (
 	"errors"
-	"syscall"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -96,15 +94,21 @@ func TestCompactedSegmentIsRemovedWithoutFurtherHeights(t *testing.T) {
 
 func TestDiskWithoutSpaceForCopiesIsPruned(t *testing.T) {
 	fileSystem, store := createBackfilledLog(t)
-	fileSystem.SetCapacity(fileSystem.GetUsedBytes() + smallSegmentBytes/16)
-	var err error
-	for lastHeight := types.Height(4); lastHeight <= 40 && err == nil; lastHeight += 4 {
-		err = store.Prune(lastHeight)
+	initialBytes := fileSystem.GetUsedBytes()
+	capacity := initialBytes + smallSegmentBytes/7 // That holds the ten prune records, and no copy of a height beside them.
+	store.options.GetAvailableBytes = func() uint64 { return uint64(capacity - fileSystem.GetUsedBytes()) }
+	fileSystem.SetCapacity(capacity)
+	for lastHeight := types.Height(4); lastHeight <= 40; lastHeight += 4 {
+		requireNoError(t, store.Prune(lastHeight))
 	}
-	if err != nil {
-		requireError(t, err, syscall.ENOSPC)
+	// That is the least that a node's reserve releases.
+	capacity += store.options.GetMaxCompactionBytes()
+	fileSystem.SetCapacity(capacity)
+	requireNoError(t, store.Prune(40))
+	requireDurable(t, openStore(t, fileSystem.Clone(), smallSegmentBytes), progress{50, 50})
+	if usedBytes := fileSystem.GetUsedBytes(); usedBytes > initialBytes*3/5 {
+		t.Fatalf("the log has %d bytes for 10 heights, and had %d for 50", usedBytes, initialBytes)
 	}
-	knownissue.ExpectFailure(t, "replaced-disk-cannot-be-pruned-when-full", err)
 }
 
 func TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights(t *testing.T) {

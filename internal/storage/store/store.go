@@ -42,6 +42,8 @@ type Options struct {
 	// LogID identifies a new log and marks its records. It must be unknown to peers and clients, so
 	// the default is random; deterministic tests set it.
 	LogID uint64
+	// GetAvailableBytes returns the free space of the disk. The default is unlimited.
+	GetAvailableBytes func() uint64
 	// Logger receives reports of damage. The default discards them.
 	Logger *slog.Logger
 }
@@ -52,6 +54,8 @@ type Store struct {
 	directory  string
 	options    Options
 	lock       io.Closer
+	// deferredSegments lacked the space for their compaction. Only Prune uses them.
+	deferredSegments []mixedSegment
 
 	// syncMutex serializes Sync and is taken before mutex, which is released during the fsync.
 	syncMutex sync.Mutex
@@ -73,6 +77,9 @@ type Store struct {
 	damageCount int
 }
 
+// GetLockPath returns the path of the lock file of directory, which no release replaces.
+func GetLockPath(directory string) string { return filepath.Join(directory, "LOCK") }
+
 // Open locks directory, creates it if necessary, and recovers the log. It discards a torn tail, reports
 // other damage through GetMissingHeights and GetVotingState, and makes all that it keeps durable.
 // It fails, and changes no file, if the part of the log that it replays is unreadable.
@@ -88,7 +95,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 			return nil, fmt.Errorf("open store %s: %w", directory, err)
 		}
 	}
-	lock, err := fileSystem.Lock(filepath.Join(directory, "LOCK"))
+	lock, err := fileSystem.Lock(GetLockPath(directory))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
