@@ -9,7 +9,7 @@
 but the verification compared bytes.
 
 **Fix.** The verification compares the root too, which also clears archives that are affected already. Nothing reads the salt key of a block
-without outcomes.
+without outcomes. Backfill now also replaces the key by the one that the node derives, so it stores no unverified byte (`TestPeerResultsAreStoredWithTheDerivedSaltKey`).
 
 **Cost.** `archive verify` hashes each block's results twice.
 

@@ -134,10 +134,16 @@ func (s *State) PreviewAction(signer types.Signer, reference string, payload []b
 	return preview, current.view
 }
 
-// DecodePeerResults is ledger.DecodePeerResults with the current directory.
+// DecodePeerResults is ledger.DecodePeerResults with the current directory and the derived salt key.
 func (s *State) DecodePeerResults(block *types.Block, data []byte) (*ledger.Results, error) {
 	directory, view := s.GetDirectory()
-	return ledger.DecodePeerResults(directory, view.GetHeight(), block, data)
+	results, err := ledger.DecodePeerResults(directory, view.GetHeight(), block, data)
+	if err == nil {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		s.ledger.ReplaceSaltKey(results, block.GetHeight())
+	}
+	return results, err
 }
 
 // GetView returns the view of the next height to decide.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -51,7 +50,7 @@ type executionBuffers struct {
 
 // Begin starts the block that view decides. It does not modify the ledger.
 func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme types.Scheme) *Execution {
-	key := l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(view.GetHeight())))
+	key := l.deriveOutcomeSaltKey(view.GetHeight())
 	execution := &Execution{
 		ledger: l, view: view, offenses: offenses, directory: l.directory, instructions: l.instructions, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -103,6 +104,16 @@ type saltKey [16]byte
 func (l *Ledger) deriveSaltKey(tag string, data []byte) saltKey {
 	hash := crypto.HashTagged(tag, slices.Concat(l.saltSeed[:], data))
 	return saltKey(hash[:])
+}
+
+func (l *Ledger) deriveOutcomeSaltKey(height types.Height) saltKey {
+	return l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(height)))
+}
+
+// ReplaceSaltKey gives unused results of height, which a peer has supplied, the key that execution derives. Their root does not cover
+// the key if no outcome takes its salt from it.
+func (l *Ledger) ReplaceSaltKey(results *Results, height types.Height) {
+	results.setSaltKey(l.deriveOutcomeSaltKey(height))
 }
 
 func newSaltCipher(key saltKey) cipher.Block {

@@ -45,10 +45,13 @@ type Results struct {
 }
 
 func newResults(key saltKey, context *types.Context) *Results {
-	return &Results{
-		saltKey: key, getSaltCipher: sync.OnceValue(func() cipher.Block { return newSaltCipher(key) }),
-		isOfProtocol4: context.Version >= types.ContextVersion4,
-	}
+	results := &Results{isOfProtocol4: context.Version >= types.ContextVersion4}
+	results.setSaltKey(key)
+	return results
+}
+
+func (r *Results) setSaltKey(key saltKey) {
+	r.saltKey, r.getSaltCipher = key, sync.OnceValue(func() cipher.Block { return newSaltCipher(key) })
 }
 
 // appendBatch adds the batch's own outcomes, and returns their statuses for the caller to fill.

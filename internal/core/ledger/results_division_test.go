@@ -128,3 +128,14 @@ func TestPeerCannotListAnExpiredPostAsALegacyGroupOnAnUpgradedChain(t *testing.T
 		}
 	}
 }
+
+func TestPeerResultsAreStoredWithTheDerivedSaltKey(t *testing.T) {
+	state := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol4}).NewState()
+	result := chaintest.CommitBatches(state)
+	honest := result.Results.Encode()
+	served := bytes.Clone(honest)
+	served[len(served)-1] ^= 1
+	if decoded := chaintest.Must(state.DecodePeerResults(result.Block, served)); !bytes.Equal(decoded.Encode(), honest) {
+		t.Errorf("the results would be stored as %x, expected %x", decoded.Encode(), honest)
+	}
+}
