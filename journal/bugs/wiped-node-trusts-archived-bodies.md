@@ -11,6 +11,7 @@
 | Be ready only after every segment | Not built. A year of history at 15,000 transfers a second is 19 TB, so each replaced disk would block maintenance for weeks |
 | **Be ready after one retention, at least 100,000 heights; read the rest at the scrub's rate** | Chosen. The former disk verified each older segment when it pruned it, so its loss took no copy of those |
 
+- **Missed at first.** The verification ran only between the archiver's other work, so a writer with a lasting backlog never became ready. `TestRunbookReplaceEveryDiskUnderLoad` showed that. Both now get equal time.
 - **Cost.** By arithmetic, a wipe reads about as many blocks again as it backfills before it is ready, and the rest of the archive once: 19 TB in 26 days for that year. Voting and payments do not wait.
 - **Limit.** If the former disk pruned nothing and the new one does, damage below the awaited heights shows only after the node is ready.
 - **Test.** `TestWipedNodeCountsASkippedSegmentOnlyAfterItHasVerifiedTheBodies`, `TestOldSkippedSegmentIsVerifiedAtThePaceOfTheScrub`, `TestRestoredNodeVerifiesTheHeightsThatItHasLeftInTheArchive`.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -156,9 +157,13 @@ func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
 func (a *Archiver) Run(ctx context.Context) {
 	a.throttle.isEnabled, a.scrub.dueTime = true, time.Now().Add(a.Scrub.StartDelay)
 	// Each task has its own delay, so that a repair that keeps failing does not delay the scrub.
-	for archiveRetry, skippedRetry, scrubRetry := new(retryState), new(retryState), new(retryState); ; {
-		a.runTaskIfDue(ctx, a.ArchiveAndPrune, archiveRetry)
-		a.runTaskIfDue(ctx, a.verifySkippedSegments, skippedRetry)
+	archiveRetry, skippedRetry, scrubRetry := new(retryState), new(retryState), new(retryState)
+	verifyFor := func(duration time.Duration) {
+		a.runTaskIfDue(ctx, func(ctx context.Context) error { return a.verifySkippedSegments(ctx, duration) }, skippedRetry)
+	}
+	for {
+		a.runTaskIfDue(ctx, func(ctx context.Context) error { return a.runSteps(ctx, verifyFor) }, archiveRetry)
+		verifyFor(maxVerificationTime)
 		a.runTaskIfDue(ctx, a.scrubDueSegments, scrubRetry)
 		a.updateStall()
 		if wait.ForDelay(ctx, checkInterval) != nil {
@@ -195,6 +200,11 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 // ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the
 // settings allow. It must not run concurrently with itself.
 func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
+	return a.runSteps(ctx, func(time.Duration) {})
+}
+
+// runSteps is ArchiveAndPrune. A backlog can keep it from ending, so it passes the duration of each round that has skipped nothing to verifyFor.
+func (a *Archiver) runSteps(ctx context.Context, verifyFor func(time.Duration)) error {
 	defer a.saveProblems()
 	if err := a.refreshManifest(ctx); err != nil {
 		return err
@@ -231,6 +241,7 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 		hasAdvanced = false
 		a.updatePrunableHeight()
 		a.updateStall()
+		startTime, skippedHeight := time.Now(), a.skipped.last.Load()
 		steps = slices.DeleteFunc(steps, func(runStep func(context.Context) (bool, error)) bool {
 			if a.isManifestStale {
 				return true
@@ -241,6 +252,9 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 			}
 			return err != nil
 		})
+		if hasAdvanced && skippedHeight == a.skipped.last.Load() {
+			verifyFor(time.Since(startTime))
+		}
 	}
 	return errors.Join(errs...)
 }
@@ -470,20 +484,25 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 	if length.GetCutoffHeight(a.LightClient.GetLastEpoch()) <= heights.Last {
 		return fmt.Errorf("the epoch proofs up to height %d are not known yet", heights.Last)
 	}
+	var loggedHash types.Hash
 	err := a.ensureObject(heights, getSegmentName(heights), func() error {
+		if !isOnlyCopy && !loggedHash.IsZero() && hasObjectHash(ctx, a.Bucket, getSegmentName(heights), loggedHash) {
+			return nil // Its entries were authenticated as they were written.
+		}
 		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
 		if errors.Is(err, errMissingObject) && heights.Last <= a.manifest.LastHeight && !a.problems.listHeights().Contains(heights.First) {
 			a.tryMarkUnlistedSegments(ctx, a.manifest) // The same cause may have removed others.
 		}
 		a.reportProblem(heights, err)
 		return err
-	}, func(mode WriteMode) error {
+	}, func(mode WriteMode) (err error) {
 		if heights.Last > a.manifest.LastHeight { // A rebuilt manifest lists every segment that exists, so its proofs precede it.
 			if err := a.ensureEpochProofs(ctx, heights); err != nil {
 				return err
 			}
 		}
-		return a.writeSegmentObject(ctx, heights, mode)
+		loggedHash, err = a.writeSegmentObject(ctx, heights, mode)
+		return err
 	})
 	if err != nil {
 		return err
@@ -557,9 +576,10 @@ func (a *Archiver) reportProblem(heights store.Range, err error) {
 	}
 }
 
-func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, mode WriteMode) (err error) {
+// writeSegmentObject returns the SHA-256 of the object if the log has supplied all its heights, and otherwise the zero hash.
+func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, mode WriteMode) (loggedHash types.Hash, err error) {
 	if err := a.collectConfirms(ctx, heights); err != nil {
-		return err
+		return loggedHash, err
 	}
 	source := &segmentSource{Archiver: a, lastHeight: heights.Last, fetches: map[types.Height]chan *entry{}}
 	defer source.fetchGroup.Wait()
@@ -568,16 +588,21 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, 
 	if source.previous, err = openSegment(ctx, a.Bucket, heights); err == nil {
 		defer source.previous.Close()
 	} else if !errors.Is(err, ErrInvalid) && !isReadError(err) {
-		return err
+		return loggedHash, err
 	}
-	return a.getGuardedBucket().WriteObject(ctx, getSegmentName(heights), mode, func(writer io.Writer) error {
-		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
+	hasher := sha256.New()
+	err = a.getGuardedBucket().WriteObject(ctx, getSegmentName(heights), mode, func(writer io.Writer) error {
+		return writeSegment(io.MultiWriter(writer, hasher), heights, func(height types.Height) (*entry, error) {
 			if err := a.throttle.pauseIfDue(ctx); err != nil {
 				return nil, err
 			}
 			return source.readEntry(ctx, height)
 		})
 	})
+	if err == nil && source.loggedCount == heights.Last-heights.First+1 {
+		loggedHash = types.Hash(hasher.Sum(nil))
+	}
+	return loggedHash, err
 }
 
 // collectConfirms tries to complete the confirm certificates of heights. Receipts need them, and they

@@ -22,6 +22,8 @@ const (
 // object that it replaces, else from peers.
 type segmentSource struct {
 	*Archiver
+	// loggedCount is the number of entries that the log has supplied.
+	loggedCount types.Height
 	// previous is nil if the replaced object has no readable frame table.
 	previous *segmentReader
 	frame    store.Range
@@ -44,6 +46,7 @@ func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*en
 		}
 	}
 	if !errors.Is(err, store.ErrNotFound) {
+		s.loggedCount++
 		return archived, err
 	}
 	if archived = s.findPreviousEntry(height); archived != nil {

@@ -80,15 +80,15 @@ func (a *Archiver) listAwaitedHeights(prunedHeight types.Height) store.RangeSet 
 	return store.RangeSet{awaited}
 }
 
-// verifySkippedSegments checks the segments that are due. It leaves a damaged one to repairNextSegment.
-func (a *Archiver) verifySkippedSegments(ctx context.Context) (err error) {
+// verifySkippedSegments checks the segments that are due, until one ends after duration. It leaves a damaged one to repairNextSegment.
+func (a *Archiver) verifySkippedSegments(ctx context.Context, duration time.Duration) (err error) {
 	prunedHeight := a.Store.GetPrunedHeight()
 	if !a.isBranchChecked || a.isManifestStale {
 		return nil
 	}
 	a.throttle.markWorkStart()
 	height := a.getLastSkippedHeight(prunedHeight)
-	for startTime := time.Now(); height > 0 && height <= a.manifest.LastHeight && time.Since(startTime) < maxVerificationTime; {
+	for startTime := time.Now(); height > 0 && height <= a.manifest.LastHeight && time.Since(startTime) <= duration; {
 		heights := a.manifest.getSegmentRange(height)
 		if len(a.listAwaitedHeights(prunedHeight)) == 0 {
 			if a.Scrub.BytesPerSecond == 0 || time.Now().Before(a.skipped.dueTime) {

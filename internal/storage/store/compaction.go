@@ -19,7 +19,9 @@ func (o Options) GetMaxCompactionBytes() int64 {
 	return o.SegmentBytes*maxCompactedPercent/100 + o.getCompactionSlackBytes()
 }
 
-func (o Options) getCompactionSlackBytes() int64 { return min(maxCompactionSlackBytes, o.SegmentBytes/4) }
+func (o Options) getCompactionSlackBytes() int64 {
+	return min(maxCompactionSlackBytes, o.SegmentBytes/4)
+}
 
 // deferIfDiskIsFull leaves mixed to a later Prune if its copies would fail the log, and with it the pruning of all other segments.
 func (s *Store) deferIfDiskIsFull(mixed mixedSegment) (isDeferred bool) {
