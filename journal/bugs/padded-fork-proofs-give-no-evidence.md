@@ -12,7 +12,7 @@ compares the file's statements as votes under the latest set, and says that it h
 **Not taken.** Following the whole list costs one pairing check for each 1.2 kB, so 8 MiB hold the evidence lane for about 10 s even without repeats (estimated).
 
 **Cost.** Without the epoch proofs, the evidence names the signers but does not show that their heights are final. So the offense commits at once, and the fork alarm at first followed only when the chain reached the first forged cutoff.
-Now a node keeps the last 8 such files that revealed an offense, up to 16 MiB, and follows their whole lists in the background, one comparison at a time, until the alarm is raised. A restart drops them, and the SDK sends no single file above 6 MiB.
+[The alarm no longer needs them](oversized-fork-proof-delays-alarm.md).
 If such commits are under a forged set, or are amnesia, the node refuses them, as it does after 8 forged handovers; `zuvaro verify` still gives their evidence. The command took 10.3 s instead of 21.2 s, mostly for its own check of the files (one run each, on a busy machine).
 
 **Test.** `TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem`, `TestCommitsBehindManyEpochProofsRaiseTheForkAlarm`, `TestOversizedEvidenceIsTrimmedOrRefused`.

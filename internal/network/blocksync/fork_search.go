@@ -23,7 +23,11 @@ const (
 )
 
 // forkDetector searches suspected peers for commits that conflict with this node's chain.
-type forkDetector struct{ *services }
+type forkDetector struct {
+	*services
+	// findBlockHash also knows the heights that the log lacks. It returns the zero hash for an unknown one.
+	findBlockHash func(types.Height) types.Hash
+}
 
 // forkSuspicion is a peer's pending search for the first cutoff at which its chain differs from this node's.
 type forkSuspicion struct {
@@ -140,13 +144,17 @@ func (f *forkDetector) finishForkSearch(source *peer, err error) {
 	f.advanceForkSearches()
 }
 
-// compareLowerTip suspects a fork if claim, a peer's tip that is not above this node's, is for another block than the stored one.
+// compareLowerTip suspects a fork if claim, a peer's tip that is not above this node's, is for another block than the node's own.
 func (f *forkDetector) compareLowerTip(source *peer, claim *types.SignedStatement) {
 	if source.suspicion.tip > 0 || source.suspicion.startTime > f.config.Loop.GetMonotonicTime() {
 		return
 	}
 	ownContext, isKnown := f.local.findContext(claim.Height + 1)
-	if isKnown && ownContext.ParentHash != types.HashBlock(claim.ContextHash, claim.ValueHash) {
+	ownHash := ownContext.ParentHash
+	if !isKnown {
+		ownHash = f.findBlockHash(claim.Height)
+	}
+	if !ownHash.IsZero() && ownHash != types.HashBlock(claim.ContextHash, claim.ValueHash) {
 		f.reportPeerStatement(source, *claim)
 		f.suspectFork(source, claim.Height)
 	}

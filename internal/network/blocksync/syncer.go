@@ -157,7 +157,8 @@ func New(config Config) *Syncer {
 }
 
 func newComponents(shared *services) *Syncer {
-	s := &Syncer{services: shared, forks: &forkDetector{shared}, subscription: &subscription{services: shared}}
+	s := &Syncer{services: shared, subscription: &subscription{services: shared}}
+	s.forks = &forkDetector{services: shared, findBlockHash: s.FindBlockHash}
 	s.fetcher = &backgroundFetcher{services: shared, durations: map[objectKind][]time.Duration{}}
 	s.shared = &sharedDownloader{services: shared, group: &sharingGroup{services: shared}}
 	s.backfill = &backfill{services: shared, fetcher: s.fetcher, group: s.shared.group, slots: map[types.Height]*backfillSlot{}}

@@ -111,7 +111,7 @@ func (s *Service) admitClaim(claim *evidence.Claim) (isAdmitted bool) {
 	if entry == nil {
 		return false
 	}
-	if claim.IsFork() {
+	if claim.IsFork() || s.isForkOfLatestSet(&claim.Evidence) {
 		s.checkFork(&claim.Evidence)
 	}
 	s.pending.addEvidence(&claim.Evidence)

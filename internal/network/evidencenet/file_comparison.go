@@ -27,8 +27,6 @@ type fileComparison struct {
 	branches []*submittedBranch
 	// submittedCount is the number of the first proofs, which the files hold by themselves. Those against the own chain follow.
 	submittedCount int
-	// followsAllProofs lifts maxUnknownProofs.
-	followsAllProofs bool
 }
 
 // submittedBranch is a verified branch of a submission.
@@ -93,14 +91,14 @@ func (c *fileComparison) addFile(fileNumber int, data []byte) error {
 		if err != nil {
 			return err
 		}
-		return c.compareEvidenceFile(data, file)
+		return c.compareEvidenceFile(file)
 	}
 	file, err := decodeProvenBlock(data)
 	if err != nil {
 		return err
 	}
 	if count := c.countFollowedProofs(file.EpochProofs); count < len(file.EpochProofs) {
-		return c.compareExcessiveProofs(data, file.Envelope, file.EpochProofs[:count], file.certificates...)
+		return c.compareExcessiveProofs(file.Envelope, file.EpochProofs[:count], file.certificates...)
 	}
 	branch, err := file.VerifyBranch(c.anchor)
 	if err != nil {
@@ -153,11 +151,11 @@ func decodeProvenBlock(data []byte) (*provenBlockFile, error) {
 	return &provenBlockFile{file, file.Envelope, file.EpochProofs, file.GetStatements()}, nil
 }
 
-func (c *fileComparison) compareEvidenceFile(data []byte, file *verify.EvidenceFile) error {
+func (c *fileComparison) compareEvidenceFile(file *verify.EvidenceFile) error {
 	sides := []*verify.EvidenceSide{&file.First, &file.Second}
 	for _, side := range sides {
 		if count := c.countFollowedProofs(side.EpochProofs); count < len(side.EpochProofs) {
-			return c.compareExcessiveProofs(data, file.Envelope, side.EpochProofs[:count], file.First.Statement.SignedStatement, file.Second.Statement.SignedStatement)
+			return c.compareExcessiveProofs(file.Envelope, side.EpochProofs[:count], file.First.Statement.SignedStatement, file.Second.Statement.SignedStatement)
 		}
 	}
 	verdict := file.Check(c.anchor)
@@ -221,21 +219,21 @@ func (c *fileComparison) countFollowedProofs(proofs []*types.EpochProof) int {
 		if proof.NextValidators != nil || proof.ValidatorChanges != nil {
 			setCount++
 		}
-		if proofCount++; setCount > maxUnknownSets || (proofCount > maxUnknownProofs && !c.followsAllProofs) {
+		if proofCount++; setCount > maxUnknownSets || proofCount > maxUnknownProofs {
 			return index
 		}
 	}
 	return len(proofs)
 }
 
-// compareExcessiveProofs compares the prefix of the epoch proofs of the file data that the node follows. The first cutoff that
+// compareExcessiveProofs compares the prefix of the epoch proofs of a file that the node follows. The first cutoff that
 // contradicts its own is among them, if there is any. Otherwise it takes the file's statements as unverified votes, because those
 // of the latest set need no epoch proof.
-func (c *fileComparison) compareExcessiveProofs(data []byte, envelope verify.Envelope, prefix []*types.EpochProof, statements ...types.SignedStatement) error {
+func (c *fileComparison) compareExcessiveProofs(envelope verify.Envelope, prefix []*types.EpochProof, statements ...types.SignedStatement) error {
 	if isFork, err := c.compareCutoffs(envelope, prefix); isFork || err != nil {
 		return err
 	}
-	c.open.votes, c.open.longFiles = append(c.open.votes, statements...), append(c.open.longFiles, data)
+	c.open.votes = append(c.open.votes, statements...)
 	return fmt.Errorf("%w: its tip is %d, and the file has more than %d later changes of the validator set, or %d later epoch proofs",
 		ErrNotCompared, c.section.GetView().GetHeight()-1, maxUnknownSets, maxUnknownProofs)
 }

@@ -97,11 +97,22 @@ func TestTrimmedEvidenceOfAForkRaisesTheForkAlarm(t *testing.T) {
 	if result, err := cluster.submit(0, evidencenet.Submission{ProofFiles: [][]byte{evidence.TrimEpochProofs().Encode()}}); err != nil || len(result.Cases) == 0 {
 		t.Fatalf("got %d cases and error %v, expected the offense", len(result.Cases), err)
 	}
-	var violation error
-	if cluster.scheduler.RunFor(time.Second); cluster.nodes[0].Evidence.GetStatus().ForkCount == 0 {
-		violation = errors.New("the node has no fork alarm")
+	if cluster.nodes[0].Evidence.GetStatus().ForkCount == 0 {
+		t.Fatal("the node has no fork alarm")
 	}
-	knownissue.ExpectFailure(t, "oversized-fork-proof-delays-alarm", violation)
+	cluster.restartAfterPowerLoss(0)
+	cluster.expectForkAlarm(0)
+}
+
+func TestConflictOfLessThanAQuorumAboveTheFixedSetsRaisesNoForkAlarm(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	first, second := forgeCommitsBehindEpochProofs(cluster, 3)
+	result, err := cluster.submit(0, evidencenet.Submission{Votes: []types.SignedStatement{
+		first.Header.GetCommit(first.Commit), cluster.sign(second.Header.GetStatement(types.Precommit, 0), 2, 3),
+	}})
+	if forkCount := cluster.nodes[0].Evidence.GetStatus().ForkCount; err != nil || len(result.Cases) == 0 || forkCount > 0 {
+		t.Fatalf("got %d cases, %d fork proofs and error %v, expected an offense without a fork", len(result.Cases), forkCount, err)
+	}
 }
 
 func TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -82,4 +84,43 @@ func TestRefusedBlockIsABrokenParentLinkIfItsSourceWithholdsTheParent(t *testing
 	if len(cases) != 1 || cases[0].Verdict.Class != types.BrokenParentLink.String() || cluster.getMetric(0, "fork_proofs") != 1 {
 		t.Fatalf("the node lists %+v, expected the alarm for a broken parent link", cases)
 	}
+}
+
+// Node 0 has removed validator 6, whose vote is in the peers' block 23 and not in their tip. So only that tip verifies under its set.
+func TestInvalidCertificateBelowAValidTipStartsAForkSearch(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newForkedCluster(t, 22, 15, func(c *testCluster) { c.sendEvidence(1, 2, c.newDoubleVote(2, 6)) })
+	own, syncFilter := cluster.nodes[0].disk.Clone(), cluster.network.Intercept
+	cluster.network.Intercept = nil
+	cluster.nodes[0].process.Stop()
+	cluster.nodes[5].process.Stop()
+	cluster.scheduler.RunUntil(time.Hour, func() bool { return cluster.nodes[1].Store.GetTip() >= 24 })
+	cluster.nodes[6].process.Stop()
+	cluster.nodes[5].disk = cluster.nodes[5].disk.CrashLosingUnsynced()
+	cluster.start(5)
+	cluster.scheduler.RunUntil(time.Hour, func() bool { return cluster.nodes[1].Store.GetTip() >= 27 })
+	cluster.network.Intercept, cluster.nodes[0].disk = syncFilter, own.CrashLosingUnsynced()
+	cluster.start(0)
+	validators := cluster.nodes[0].State.GetView().Validators
+	for height, isValid := range map[types.Height]bool{23: false, 27: true} {
+		commit := modelchain.Must(cluster.nodes[1].Store.ReadCommit(height))
+		if err := commit.Header.GetCommit(commit.Certificate).VerifyQuorum(modelscheme.Scheme{}, cluster.chain.ID, validators); (err == nil) != isValid {
+			t.Fatalf("the certificate of height %d gives %v under the set of node 0, expected it to be valid: %t", height, err, isValid)
+		}
+	}
+	cluster.expectForkAlarm(0)
+}
+
+// The peer is stalled on another branch, and never learns of node 0's.
+func TestPeerOnAnotherBranchBelowThePrunedHeightRaisesTheAlarm(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newForkedCluster(t, 75, 25, func(c *testCluster) { c.sendEvidence(1, 2, c.newDoubleVote(2, 6)) })
+	archived := modelchain.Must(store.Open(cluster.nodes[0].disk.Clone(), "data", store.Options{}))
+	syncFilter := cluster.network.Intercept
+	cluster.network.Intercept = func(*simnet.Message) bool { return false }
+	cluster.scheduler.RunFor(5 * time.Second)
+	cluster.pruneHeights(0, 50)
+	cluster.nodes[0].Store.SetArchive(archived)
+	cluster.network.Intercept = syncFilter
+	cluster.expectForkAlarm(0)
 }

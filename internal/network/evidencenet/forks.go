@@ -99,7 +99,7 @@ func readForkProof(fileSystem vfs.FS, path string, anchor *verify.Anchor) (*veri
 		return nil, err
 	}
 	verdict := file.Check(anchor)
-	if !verdict.IsFork {
+	if !verdict.IsFork && !verdict.NamesOverAThird() { // See isForkOfLatestSet.
 		return nil, fmt.Errorf("verdict is %s: %s", verdict.Result, verdict.Reason)
 	}
 	return newVerifiedFile(file, verdict), nil
@@ -185,10 +185,21 @@ func (f *forkStore) save() error {
 	return nil
 }
 
+// isForkOfLatestSet reports whether both statements of verified are finality certificates, if the latest validator set lasts up to
+// their heights. That quorum can also sign the epoch proofs which show this, and so many that no node can take them.
+func (s *Service) isForkOfLatestSet(verified *types.Evidence) bool {
+	section := s.getSection()
+	return !slices.ContainsFunc([]*types.EvidenceStatement{&verified.First, &verified.Second}, func(statement *types.EvidenceStatement) bool {
+		validators := getVoteValidators(section, statement.Height)
+		return validators.GetHash() != statement.ValidatorsHash || !verify.IsFinalityCertificate(statement.SignedStatement, validators)
+	}) && max(verified.First.Height, verified.Second.Height) > section.GetLastFixedHeight()
+}
+
 // checkFork raises the alarm if verified evidence is a pair of conflicting finality certificates.
 func (s *Service) checkFork(verified *types.Evidence) {
 	verdict := s.config.LightClient.DescribeEvidence(verified)
-	if !verdict.IsFork || s.forks.isKnown(&verdict) {
+	isFork := verdict.IsFork || (verdict.NamesOverAThird() && s.isForkOfLatestSet(verified))
+	if !isFork || s.forks.isKnown(&verdict) {
 		return
 	}
 	if file, err := s.config.LightClient.NewEvidenceFile(verified); err == nil && s.checkFile(file) == nil {

@@ -76,7 +76,6 @@ type Service struct {
 	committed    *committedLog
 	forks        *forkStore
 	deferred     *deferredStore
-	longFiles    longFileQueue
 	scheduler    *scheduler
 	votes        *voteChecker
 	forwarder    *forwarder

@@ -64,8 +64,6 @@ type openSubmission struct {
 	certificates  []types.EvidenceStatement
 	votes         []types.SignedStatement
 	deferredFiles []*deferredFile
-	// longFiles have epoch proofs that were not followed.
-	longFiles [][]byte
 	// ownCertificates are those of the node's archive that votes are compared with.
 	ownCertificates []types.EvidenceStatement
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
@@ -217,7 +215,6 @@ func (s *Service) answerSubmission(open *openSubmission) {
 	}
 	s.withholdExpiredCases(open)
 	slices.SortStableFunc(open.result.Cases, func(left, right Case) int { return cmp.Compare(getAnswerRank(left), getAnswerRank(right)) })
-	s.queueLongFiles(open)
 	close(open.done)
 }
 
