@@ -19,6 +19,7 @@ and nothing outside execution keeps a quorum from convicting an honest validator
 | [A queued row fails above its threshold](bugs/queued-row-fails-instead-of-awaiting-approval.md) | It awaits a second key |
 | [A previewed cancellation reveals trades](bugs/cancel-preview-reveals-trades.md) | `not_found` for a firm that is no party |
 | [A house's cycles use a member's share](bugs/house-cycles-use-member-share.md) | A cycle is queued under its house |
+| [Fork reports crowd out offenses](bugs/fork-reports-crowd-out-offenses.md) | A first offense ranks before them |
 
 These other open bugs were examined for a need of a rule. Protocol 5 can still take one until release 0.6.0.
 

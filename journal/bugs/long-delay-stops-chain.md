@@ -20,7 +20,7 @@ A delay rises only after two successive samples, so a pause lengthens no round. 
 **Cost.** A stalled node pings each validator every 5 s. An unauthenticated connection can stay for 45 s.
 A call that cannot be served waits up to three quorum delays beyond 3 s for its `NODE_BEHIND`: under such a delay, no answer could arrive within 3 s.
 
-**What remains.** The proposer of the height at which the delay begins can be demoted. No link forms above a round trip of 15 s. `recreate-signer-record` listens for 8 s, so by reading it refuses on such a network.
+**What remains.** The proposer of the height at which the delay begins can be demoted. No link forms above a round trip of 15 s.
 
 **Tests.** `TestTransferSettlesUnderAnUnmeasuredDelay`, `TestTimeoutsFollowARoundTripThatRisesDuringAHeight`, `TestQuorumDelayFollowsOnlyALastingDelayOfAQuorum`,
 `TestConnectOutlastsALongRoundTripWhileItIsRetried`, `TestHandshakeOutlastsTwoLongRoundTrips`.

@@ -213,7 +213,7 @@ func (p *Pool) FillSection(section *Section, pacedEntryCount int) []types.Eviden
 		}
 		next := queue[0]
 		heap.Pop(&queue)
-		isFresh := next.rank > 0 && next.entry.GetHeldHeightCount(section.view.GetHeight()) < pacedHeightCount
+		isFresh := !IsForkReport(next.identity) && next.entry.GetHeldHeightCount(section.view.GetHeight()) < pacedHeightCount
 		if section.CheckIdentity(next.identity) != nil || (isPaced && isFresh && len(list) >= pacedEntryCount) {
 			continue
 		}

@@ -99,6 +99,26 @@ func TestFullSectionCannotCrowdOutALowerRank(t *testing.T) {
 	}
 }
 
+// Only a quorum can sign these, but a retired one can.
+func TestForkReportsCannotCrowdOutAFirstOffense(t *testing.T) {
+	chain, filler, victim := newTestChain(t, 4), NewPool(), NewPool()
+	chain.protocol = types.Protocol5
+	chain.advanceTo(4 * entriesPerValidator)
+	for number := range types.Height(4 * entriesPerValidator) {
+		chain.addToPool(filler, chain.newEvidence(types.Amnesia, number+1, 0, 1, 2))
+	}
+	offense := chain.newEvidence(types.Equivocation, 1, 3)
+	chain.addToPool(victim, offense)
+	chain.advanceTo(chain.height + InclusionDelay + 1)
+	if full := chain.propose(filler); len(full) != 4*entriesPerValidator || !errors.Is(chain.checkInclusion(victim, full), ErrOmitted) {
+		t.Errorf("a section of %d fork reports gives %v, expected a full one and ErrOmitted", len(full), chain.checkInclusion(victim, full))
+	}
+	chain.addToPool(filler, offense)
+	if err := chain.checkInclusion(victim, chain.propose(filler)); err != nil {
+		t.Errorf("the section of a proposer that has the offense: %v", err)
+	}
+}
+
 func TestFullBucketsOfAllValidatorsCommitInThirteenHeights(t *testing.T) {
 	const validatorCount = 30
 	chain, pool := newTestChain(t, validatorCount), NewPool()

@@ -247,10 +247,15 @@ func (s *Section) IsExpired(claim *Claim) bool {
 // getRank orders identities; a lower rank goes first. It depends only on replicated state, and has no
 // tie-break, so that nodes with different pools never refuse each other's full sections.
 func (s *Section) getRank(identity types.Offense) int {
-	if IsForkReport(identity) {
-		return 0
+	rank := 0
+	if !IsForkReport(identity) {
+		rank = 1 + s.registry.usedQuotas[identity.Validator]
 	}
-	return 1 + s.registry.usedQuotas[identity.Validator]
+	// Fork reports have no quota, so from types.Protocol5 on they follow the offenses that can convict a further key.
+	if rank <= 1 && s.view.Protocol >= types.Protocol5 {
+		return 1 - rank
+	}
+	return rank
 }
 
 // Add appends an entry, which commits each of its admissible identities. It fails, changing nothing,

@@ -22,7 +22,7 @@ const (
 	maxBackfillBytes = 48 << 20
 	// Backfill yields to the catch-up of its site for up to maxBackfillYield, and then not for backfillYieldPeriod.
 	maxBackfillYield, backfillYieldPeriod = 20 * time.Second, 3 * time.Minute
-	// After pruneTimeout without a pruned height, the archive has an outage or lacks heights, so backfill fetches them too.
+	// After pruneTimeout without a pruned or checked height, the archive has an outage or lacks heights, so backfill fetches them too.
 	pruneTimeout = 20 * time.Second
 )
 
@@ -41,10 +41,10 @@ type backfill struct {
 	// gapOffset counts the gaps that were given up; it selects among the gaps, from the highest.
 	gapOffset    int
 	failureCount int
-	// pruneTime is when prunedHeight last rose, or had reached the prunable height.
-	prunedHeight types.Height
-	pruneTime    time.Duration
-	yieldEndTime time.Duration
+	// pruneTime is when prunedHeight or checkedHeight last changed, or the former had reached the prunable height.
+	prunedHeight, checkedHeight types.Height
+	pruneTime                   time.Duration
+	yieldEndTime                time.Duration
 	// isPaused is set during a delay and during storeSlots.
 	isPaused      bool
 	unsyncedBytes int64
@@ -89,8 +89,12 @@ func (b *backfill) listGaps() store.RangeSet {
 		return gaps
 	}
 	prunedHeight, prunableHeight := b.config.Store.GetPrunedHeight(), b.config.GetPrunableHeight()
-	if prunedHeight != b.prunedHeight || prunedHeight >= prunableHeight {
-		b.prunedHeight, b.pruneTime = prunedHeight, now
+	checkedHeight := types.Height(0)
+	if b.config.GetCheckedHeight != nil {
+		checkedHeight = b.config.GetCheckedHeight()
+	}
+	if prunedHeight != b.prunedHeight || checkedHeight != b.checkedHeight || prunedHeight >= prunableHeight {
+		b.prunedHeight, b.checkedHeight, b.pruneTime = prunedHeight, checkedHeight, now
 	}
 	if now < b.pruneTime+pruneTimeout {
 		gaps.RemoveRange(store.Range{First: 0, Last: prunableHeight})

@@ -117,6 +117,20 @@ func TestBackfillSkipsPrunableHeightsOnlyWhileTheArchiveIsBeingVerified(t *testi
 	expectStored(21)
 }
 
+func TestBackfillSkipsPrunableHeightsDuringTheCheckOfALargeSegment(t *testing.T) {
+	cluster := newTestCluster(t, 1, 2, 10)
+	cluster.extendChain(100, cluster.startNode(0, nil))
+	checkedHeight := types.Height(0)
+	node := cluster.startNodeWithGap(1, func(config *Config) {
+		config.GetPrunableHeight, config.GetCheckedHeight = func() types.Height { return 60 }, func() types.Height { return checkedHeight }
+	})
+	for ; checkedHeight < 4; checkedHeight++ {
+		if cluster.RunFor(pruneTimeout * 3 / 4); node.store.GetRanges().Contains(60) {
+			t.Fatalf("the log holds %v, expected no prunable height", node.store.GetRanges())
+		}
+	}
+}
+
 func TestBackfillIsNotSlowedByALoweredBlockLimit(t *testing.T) {
 	cluster := newTestCluster(t, 1, 4, 10)
 	cluster.extendChain(20, cluster.startNodes(3)...)

@@ -269,10 +269,21 @@ func (s *stateSync) getMaxSnapshotBytes() int64 {
 	slices.SortStableFunc(offers, func(left, right *peer) int { return cmp.Compare(left.snapshotBytes, right.snapshotBytes) })
 	for _, offer := range offers {
 		if weight += offer.power; 2*weight > totalWeight {
-			return min(s.config.MaxSnapshotBytes, 2*offer.snapshotBytes+slackBytes)
+			return min(max(s.config.MaxSnapshotBytes, s.getVouchedSnapshotBytes(offers)), 2*offer.snapshotBytes+slackBytes)
 		}
 	}
 	return s.config.MaxSnapshotBytes
+}
+
+// getVouchedSnapshotBytes returns the size that the offers of over a third of the power reach, and so an honest one, or 0. offers ascend by size.
+func (s *stateSync) getVouchedSnapshotBytes(offers []*peer) int64 {
+	var power types.Power
+	for _, offer := range slices.Backward(offers) {
+		if power += offer.power; power > 0 && power > s.peers.validators.GetTotalPower()/3 {
+			return offer.snapshotBytes
+		}
+	}
+	return 0
 }
 
 func (s *stateSync) fetchSnapshotCommit(source *peer, height types.Height, snapshotBytes int64) {

@@ -88,12 +88,14 @@ type Config struct {
 	OnLagChange func(isFarBehind bool)
 	// GetPrunableHeight, if set, returns the height up to which the store will be pruned once the archive has been verified.
 	GetPrunableHeight func() types.Height
+	// GetCheckedHeight, if set, changes during that verification.
+	GetCheckedHeight func() types.Height
 
 	// StateSyncLag is how many heights a snapshot must be ahead of the tip to be preferred to blocks.
 	StateSyncLag types.Height
 	// OfferCollectionTime is how long snapshot offers are awaited before one is chosen.
 	OfferCollectionTime time.Duration
-	// MaxSnapshotBytes bounds a snapshot download.
+	// MaxSnapshotBytes bounds a snapshot download, unless over a third of the power offers larger ones.
 	MaxSnapshotBytes int64
 	// PeerBytesPerSecond and TotalBytesPerSecond bound what is served to one peer and to all.
 	PeerBytesPerSecond, TotalBytesPerSecond int64

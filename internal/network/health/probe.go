@@ -4,6 +4,7 @@ package health
 
 import (
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -134,6 +135,8 @@ type Prober struct {
 
 	mutex   sync.Mutex
 	current *probe
+	// surveyAnswers, unless it is nil, has the last answer of each peer, however late.
+	surveyAnswers map[transport.PeerID]Answer
 }
 
 type probe struct {
@@ -152,8 +155,15 @@ func NewProber(network transport.Network, getState func() State) *Prober {
 // NewSurveyProber is NewProber for answers that have State.CommittedHeight, unless they are of an earlier release.
 func NewSurveyProber(network transport.Network, getState func() State) *Prober {
 	prober := NewProber(network, getState)
-	prober.questionVersion = detailedVersion
+	prober.questionVersion, prober.surveyAnswers = detailedVersion, map[transport.PeerID]Answer{}
 	return prober
+}
+
+// GetSurveyAnswers returns the last answer of each peer of a survey, also to a question that has timed out.
+func (p *Prober) GetSurveyAnswers() map[transport.PeerID]Answer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return maps.Clone(p.surveyAnswers)
 }
 
 // HandleMessage handles a message of transport.Health. The channel's rate limit bounds the answers.
@@ -169,6 +179,9 @@ func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 	p.meter.handleAnswer(peer, received)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.surveyAnswers != nil {
+		p.surveyAnswers[peer] = Answer{State: received.state}
+	}
 	current := p.current
 	if current == nil || received.nonce != current.nonce || !current.pending[peer] {
 		return

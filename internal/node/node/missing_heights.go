@@ -40,6 +40,13 @@ func (n *node) getPrunableHeight() types.Height {
 	return n.archiver.GetPrunableHeight()
 }
 
+func (n *node) getCheckedHeight() types.Height {
+	if n.archiver == nil {
+		return 0
+	}
+	return n.archiver.GetCheckedHeight()
+}
+
 func (n *node) isArchiveIncomplete() bool {
 	return n.archiver != nil && len(n.archiver.ListLostHeights()) > 0
 }

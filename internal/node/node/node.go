@@ -257,6 +257,7 @@ func (n *node) openReplica(ctx context.Context, halt func(error)) (err error) {
 		return availableBytes
 	}
 	replicaConfig.Sync.GetSpareShare, replicaConfig.Sync.GetPrunableHeight = n.spareCapacity.useShare, n.getPrunableHeight
+	replicaConfig.Sync.GetCheckedHeight = n.getCheckedHeight
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey, replicaConfig.MarkPath = n.home.ValidatorKey, settings.SignerMarkFile
 	}

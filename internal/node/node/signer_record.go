@@ -29,8 +29,12 @@ import (
 
 const (
 	// surveyTimeout is how long RecreateSignerRecord listens for answers. It never ends early, because unknown nodes dial at their own pace.
-	surveyTimeout      = 8 * time.Second
-	surveyPollInterval = 100 * time.Millisecond
+	surveyTimeout = 8 * time.Second
+	// On a slow network it listens for up to maxSurveyTimeout, while a silent validator accepts connections within surveyConnectTimeout.
+	// A refusal would advise giving up that validator's blocks.
+	maxSurveyTimeout     = time.Minute
+	surveyConnectTimeout = 15 * time.Second
+	surveyPollInterval   = 100 * time.Millisecond
 )
 
 // Declarations are an operator's statements of what the network cannot show.
@@ -333,16 +337,34 @@ func (s *survey) collectAnswers(ctx context.Context, home *config.Home) error {
 	}
 	state := health.State{Height: s.tip, Obstacle: health.MissingSignerRecord}
 	prober = health.NewSurveyProber(network, func() health.State { return state })
-	network.SetPeers(listPeers(home.Config.Peer.AddressOverrides, nil, nil, s.sets...))
+	peers := listPeers(home.Config.Peer.AddressOverrides, nil, nil, s.sets...)
+	network.SetPeers(peers)
 
-	surveyContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+	surveyContext, cancel := context.WithTimeout(ctx, maxSurveyTimeout)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { network.Run(surveyContext) })
+	var unreachable sync.Map
+	for _, peer := range peers {
+		group.Go(func() {
+			if connection, err := (&net.Dialer{Timeout: surveyConnectTimeout}).DialContext(surveyContext, "tcp", peer.Address); err == nil {
+				connection.Close()
+			} else {
+				unreachable.Store(peer.ID, true)
+			}
+		})
+	}
+	names := s.getNames()
+	isAwaited := func(peer p2p.Peer) bool {
+		_, hasAnswered := s.answers[peer.ID]
+		_, isUnreachable := unreachable.Load(peer.ID)
+		return !hasAnswered && !slices.Contains(s.LostPeers, names[peer.ID]) && (!isUnreachable || network.IsConnected(peer.ID))
+	}
 	s.answers = map[transport.PeerID]health.Answer{home.NodeKey.GetPublicKey(): {State: state}}
-	for wait.ForDelay(surveyContext, surveyPollInterval) == nil {
-		maps.Copy(s.answers, prober.ProbePeers(network.GetConnectedPeers()))
+	for endTime := time.Now().Add(surveyTimeout); (time.Now().Before(endTime) || slices.ContainsFunc(peers, isAwaited)) && wait.ForDelay(surveyContext, surveyPollInterval) == nil; {
+		prober.ProbePeers(network.GetConnectedPeers())
+		maps.Copy(s.answers, prober.GetSurveyAnswers())
 	}
 	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -117,6 +118,7 @@ type Archiver struct {
 	archivedHeight        atomic.Uint64
 	failureCount          atomic.Uint64
 	prunableHeight        atomic.Uint64
+	checkedHeight         atomic.Uint64
 }
 
 // NewArchiver returns an archiver. It makes no request.
@@ -157,6 +159,9 @@ func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
 func (a *Archiver) Run(ctx context.Context) {
 	a.throttle.isEnabled, a.scrub.dueTime = true, time.Now().Add(a.Scrub.StartDelay)
 	// Each task has its own delay, so that a repair that keeps failing does not delay the scrub.
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { a.watchForStall(ctx) })
 	archiveRetry, skippedRetry, scrubRetry := new(retryState), new(retryState), new(retryState)
 	verifyFor := func(duration time.Duration) {
 		a.runTaskIfDue(ctx, func(ctx context.Context) error { return a.verifySkippedSegments(ctx, duration) }, skippedRetry)
@@ -337,7 +342,7 @@ func (a *Archiver) setArchivedHeight(height types.Height) {
 }
 
 // checkBranch compares the last archived segment with the node's branch, before the node adds to the archive or relies
-// on it. It waits until the node knows that height.
+// on it. It waits until the node knows that height; if backfill leaves that out, its block hash suffices.
 func (a *Archiver) checkBranch(ctx context.Context) error {
 	height := a.manifest.LastHeight
 	if a.isBranchChecked = a.isBranchChecked || height == 0; a.isBranchChecked {
@@ -345,7 +350,7 @@ func (a *Archiver) checkBranch(ctx context.Context) error {
 	}
 	if hash, err := a.Store.FindNextContextHash(height); err != nil {
 		return err
-	} else if hash.IsZero() && height > a.Store.GetPrunedHeight() {
+	} else if isSkipped := height < a.GetPrunableHeight() && a.getOwnBranch().isKnown(height); hash.IsZero() && height > a.Store.GetPrunedHeight() && !isSkipped {
 		return a.checkBackfillProgress()
 	}
 	heights := a.manifest.getSegmentRange(height)
@@ -377,8 +382,10 @@ func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
 	if err != nil {
 		return err
 	}
-	if a.Genesis.Version < uint8(types.Protocol5) && a.State.GetView().Protocol >= types.Protocol5 {
-		manifest.Version = upgradedManifestVersion
+	if a.State.GetView().Protocol >= types.Protocol5 {
+		if manifest.ShardCounts = a.mergeShardCounts(manifest.ShardCounts); a.Genesis.Version < uint8(types.Protocol5) {
+			manifest.Version = upgradedManifestVersion
+		}
 	}
 	err = writeManifest(ctx, a.Bucket, mode, manifest)
 	// A write that reports an error may have taken effect.
@@ -542,6 +549,7 @@ func (a *Archiver) checkSegment(ctx context.Context, heights store.Range, isOnly
 		if err := branch.addCommit(&committed.Commit); err != nil {
 			return newSegmentError(heights, committed.GetHeight(), err)
 		}
+		a.recordCheckedHeight(committed.GetHeight())
 		// Each node has its own certificates, and the next height's commit proves as much, so only the writer adds one.
 		if a.isWriter && committed.Confirm == nil && committed.GetHeight() > a.Store.GetPrunedHeight() {
 			confirm, err := a.Store.ReadConfirm(committed.GetHeight())
@@ -596,6 +604,7 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range, 
 			if err := a.throttle.pauseIfDue(ctx); err != nil {
 				return nil, err
 			}
+			a.recordCheckedHeight(height)
 			return source.readEntry(ctx, height)
 		})
 	})

@@ -1,9 +1,13 @@
 package archive
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -11,12 +15,17 @@ const (
 	// An archive is stalled if it lacks maxDueSegments complete segments, and has not grown for stallTimeout.
 	maxDueSegments = 2
 	stallTimeout   = 30 * time.Second
+	// busyStallTimeout applies while a task runs, because one large segment takes minutes.
+	busyStallTimeout = 10 * time.Minute
 	// stallReportInterval separates the warnings about a stall.
 	stallReportInterval = time.Minute
 )
 
-// lagState belongs to Run.
+// lagState is shared by Run and watchForStall.
 type lagState struct {
+	mutex sync.Mutex
+	// segmentHeights is that of the manifest, or 0.
+	segmentHeights           uint64
 	archivedHeight           types.Height
 	progressTime, reportTime time.Time
 }
@@ -31,15 +40,32 @@ func (a *Archiver) GetStall() error {
 
 // updateStall counts a stall as a failure, because a node that only reads the archive has no request that fails.
 func (a *Archiver) updateStall() {
-	segmentHeights, archivedHeight, tip := a.Settings.SegmentHeights, a.GetArchivedHeight(), a.Store.GetTip()
-	if a.manifest != nil {
-		segmentHeights = a.manifest.SegmentHeights
+	if a.lag.mutex.Lock(); a.manifest != nil {
+		a.lag.segmentHeights = a.manifest.SegmentHeights
 	}
+	a.lag.mutex.Unlock()
+	a.checkStall(stallTimeout)
+}
+
+// watchForStall reports a stall during a task, which a slow service can hold for hours without a failed request.
+func (a *Archiver) watchForStall(ctx context.Context) {
+	for wait.ForDelay(ctx, stallReportInterval) == nil {
+		a.checkStall(busyStallTimeout)
+	}
+}
+
+func (a *Archiver) checkStall(timeout time.Duration) {
+	a.lag.mutex.Lock()
+	defer a.lag.mutex.Unlock()
+	segmentHeights, archivedHeight, tip := cmp.Or(a.lag.segmentHeights, a.Settings.SegmentHeights), a.GetArchivedHeight(), a.Store.GetTip()
 	if archivedHeight > a.lag.archivedHeight || tip <= archivedHeight+types.Height(maxDueSegments*segmentHeights) || a.lag.progressTime.IsZero() {
 		a.lag.progressTime = time.Now()
 	}
 	if a.lag.archivedHeight = archivedHeight; time.Since(a.lag.progressTime) < stallTimeout {
 		a.stall.Store(nil)
+		return
+	}
+	if time.Since(a.lag.progressTime) < timeout {
 		return
 	}
 	writer := "this node"

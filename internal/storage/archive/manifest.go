@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -39,7 +42,10 @@ type Manifest struct {
 	AccountsObjectHash types.Hash `json:"accounts_object_hash"`
 	// Snapshots is ascending. The last may be above LastHeight, and is then not usable yet.
 	Snapshots []SnapshotInfo `json:"snapshots"`
-	Checksum  types.Hash     `json:"checksum"`
+	// ShardCounts has the number of shards of each reference log, by its name. Release 0.5.0 does not know the member, so it is absent
+	// before types.Protocol5.
+	ShardCounts map[string]int64 `json:"shard_counts,omitempty"`
+	Checksum    types.Hash       `json:"checksum"`
 	// objectHash is the SHA-256 of the object that ReadManifest has decoded.
 	objectHash types.Hash
 }
@@ -55,6 +61,9 @@ func (m *Manifest) computeChecksum() types.Hash {
 	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(m.LastHeight)), m.AccountsObjectHash[:]...)
 	for _, snapshot := range m.Snapshots {
 		buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(snapshot.Height)), snapshot.ObjectHash[:]...)
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.ShardCounts)) {
+		buffer = binary.BigEndian.AppendUint64(codec.AppendBytes(buffer, []byte(name)), uint64(m.ShardCounts[name]))
 	}
 	return crypto.HashTagged("zuvaro/archive-manifest/v1", buffer)
 }

@@ -40,7 +40,7 @@ func listObjects(ctx context.Context, bucket Bucket, manifest *Manifest) ([]obje
 		}
 	}
 	objects = append(objects, objectID{kind: accountsObject}, objectID{kind: genesisObject})
-	logs, err := listLogs(ctx, bucket)
+	logs, err := listLogs(ctx, bucket, manifest)
 	for _, log := range logs {
 		objects = append(objects, objectID{kind: shardObject, log: log})
 	}

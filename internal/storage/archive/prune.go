@@ -33,6 +33,16 @@ func (a *Archiver) getExpiredHeight() (types.Height, error) {
 // leave those out while the store's pruned height rises. It makes no request.
 func (a *Archiver) GetPrunableHeight() types.Height { return types.Height(a.prunableHeight.Load()) }
 
+// GetCheckedHeight returns the prunable height that the node has written or verified last. One segment can take minutes, in which
+// a change of it shows that pruning advances.
+func (a *Archiver) GetCheckedHeight() types.Height { return types.Height(a.checkedHeight.Load()) }
+
+func (a *Archiver) recordCheckedHeight(height types.Height) {
+	if height <= a.GetPrunableHeight() && height > a.Store.GetPrunedHeight() {
+		a.checkedHeight.Store(uint64(height))
+	}
+}
+
 func (a *Archiver) updatePrunableHeight() {
 	height, _ := a.getExpiredHeight() // pruneNextSegment reports the error.
 	if !a.isWriter {

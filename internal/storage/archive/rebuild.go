@@ -357,7 +357,7 @@ func (r *rebuilder) mergeManifest(ctx context.Context) error {
 	if err == nil && current.LastHeight >= manifest.LastHeight && current.SegmentHeights == manifest.SegmentHeights { // The writer has gone on.
 		later := slices.DeleteFunc(current.Snapshots, func(info SnapshotInfo) bool { return info.Height <= manifest.LastHeight })
 		manifest.Snapshots, manifest.LastHeight = append(manifest.Snapshots[:r.report.SnapshotCount], later...), current.LastHeight
-		manifest.Version = max(manifest.Version, current.Version)
+		manifest.Version, manifest.ShardCounts = max(manifest.Version, current.Version), current.ShardCounts
 	} else if err == nil && !manifest.extends(current) {
 		return fmt.Errorf("a node has started another archive there, with segment_heights %d; run this again", current.SegmentHeights)
 	} else if err != nil && !isManifestLost(err) {

@@ -4,18 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
 )
 
-// listLogs returns the reference logs that have a directory in bucket.
-func listLogs(ctx context.Context, bucket Bucket) (ids []referencelog.ID, err error) {
+// listLogs returns the reference logs that have a directory in bucket, or shards in manifest.
+func listLogs(ctx context.Context, bucket Bucket, manifest *Manifest) (ids []referencelog.ID, err error) {
 	names, err := bucket.ListObjects(ctx, "references")
-	for _, name := range names {
+	for _, name := range append(names, slices.Sorted(maps.Keys(manifest.ShardCounts))...) {
 		name = strings.TrimSuffix(name, "/")
 		id := referencelog.ID{IsLegacy: strings.Contains(name, "-")}
-		if _, err := fmt.Sscanf(name, "%d", &id.Firm); err == nil && id.String() == name {
+		if _, err := fmt.Sscanf(name, "%d", &id.Firm); err == nil && id.String() == name && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -35,6 +37,12 @@ func countListedShards(ctx context.Context, bucket Bucket, id referencelog.ID) (
 	return count, err
 }
 
+// countExpectedShards also counts the last shards that only the manifest still shows.
+func (a *openArchive) countExpectedShards(ctx context.Context, id referencelog.ID) (int64, error) {
+	count, err := countListedShards(ctx, a.Bucket, id)
+	return max(count, a.manifest.ShardCounts[id.String()]), err
+}
+
 // readShardDigests returns the digests at both ends of a shard that is consistent in itself. It must end at expectedEnd,
 // unless that is zero.
 func readShardDigests(ctx context.Context, bucket Bucket, id referencelog.ID, index int64, expectedEnd referencelog.Digest) (start, end referencelog.Digest, err error) {
@@ -51,8 +59,8 @@ func readShardDigests(ctx context.Context, bucket Bucket, id referencelog.ID, in
 
 // visitShardChain calls check for each shard of a log, from the last to firstIndex. check returns the digest at which its shard starts,
 // and gets the one at which it must end, or zero for the last shard.
-func visitShardChain(ctx context.Context, bucket Bucket, id referencelog.ID, firstIndex int64, check func(index int64, end referencelog.Digest) (referencelog.Digest, error)) error {
-	count, err := countListedShards(ctx, bucket, id)
+func (a *openArchive) visitShardChain(ctx context.Context, id referencelog.ID, firstIndex int64, check func(index int64, end referencelog.Digest) (referencelog.Digest, error)) error {
+	count, err := a.countExpectedShards(ctx, id)
 	var end referencelog.Digest
 	for index := count - 1; index >= firstIndex && err == nil; index-- {
 		end, err = check(index, end)
@@ -64,7 +72,7 @@ func visitShardChain(ctx context.Context, bucket Bucket, id referencelog.ID, fir
 // rebuildShards replaces the target's shards of a log that are missing below the last one, damaged, or not linked to the next.
 // Only a replay authenticates the last shard of a log, so it fails if a source has another.
 func (r *rebuilder) rebuildShards(ctx context.Context, id referencelog.ID) error {
-	err := visitShardChain(ctx, r.target.Bucket, id, 0, func(index int64, expectedEnd referencelog.Digest) (start referencelog.Digest, err error) {
+	err := r.target.visitShardChain(ctx, id, 0, func(index int64, expectedEnd referencelog.Digest) (start referencelog.Digest, err error) {
 		var end referencelog.Digest
 		err = r.copyObject(ctx, getShardName(id, index), func(bucket Bucket) (err error) {
 			start, end, err = readShardDigests(ctx, bucket, id, index, expectedEnd)

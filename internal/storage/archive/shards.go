@@ -125,11 +125,33 @@ func (a *Archiver) findLog(id referencelog.ID) (log referencetable.LogStatus, is
 }
 
 // countUnindexedShards lets the scrub cover a log that an earlier writer has archived.
-func (a *Archiver) countUnindexedShards(ctx context.Context, id referencelog.ID) (err error) {
-	if _, isHeld := a.findLog(id); !isHeld {
-		a.unindexedShardCounts[id], err = countListedShards(ctx, a.Bucket, id)
+func (a *Archiver) countUnindexedShards(ctx context.Context, id referencelog.ID) error {
+	if _, isHeld := a.findLog(id); isHeld {
+		return nil
 	}
-	return err
+	count, err := countListedShards(ctx, a.Bucket, id)
+	if err != nil {
+		return err
+	}
+	if a.unindexedShardCounts[id] = count; count >= a.manifest.ShardCounts[id.String()] {
+		return nil
+	}
+	// Like a damaged snapshot, they are dropped: the blocks give them again.
+	a.Store.ReportDamage(fmt.Errorf("archive: %s: %w; this node does not index firm %d, so the log now ends before it", getShardName(id, count), errMissingObject, id.Firm))
+	manifest := *a.manifest
+	manifest.ShardCounts = maps.Clone(manifest.ShardCounts)
+	manifest.ShardCounts[id.String()] = count
+	return a.saveManifest(ctx, manifest)
+}
+
+// mergeShardCounts returns the Manifest.ShardCounts that follow listed. They let a verification notice that the last shards of a log are lost.
+func (a *Archiver) mergeShardCounts(listed map[string]int64) map[string]int64 {
+	merged := map[string]int64{}
+	maps.Copy(merged, listed)
+	for id, count := range a.shardCounts {
+		merged[id.String()] = max(merged[id.String()], count)
+	}
+	return merged
 }
 
 // repairShard replaces an invalid shard from the node's log. Without that log it can only report the shard.

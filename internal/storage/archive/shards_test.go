@@ -90,6 +90,12 @@ func TestVerifyComparesTheShardsWithTheBlocks(t *testing.T) {
 	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
 
 	requireNoError(t, n.fileSystem.Remove("archive/"+getShardName(id, 0)))
+	if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, errMissingObject) {
+		t.Fatalf("a missing last shard gives %v", err)
+	}
+	withoutCounts := *n.archiver.manifest
+	withoutCounts.ShardCounts = nil
+	requireNoError(t, writeManifest(t.Context(), n.bucket, ReplaceObject, withoutCounts))
 	chaintest.Must(Verify(t.Context(), n.getSource(), VerifyOptions{}))
 	requireNoError(t, writeSmallObject(t.Context(), n.bucket, getShardName(id, 1), CreateObject, nil))
 	if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, errMissingObject) {
@@ -132,6 +138,62 @@ func TestRebuildRepairsAShardOrFails(t *testing.T) {
 		}
 		if test.isRepairable {
 			n.requireShards(id, own)
+		}
+	}
+}
+
+func TestVerifyFindsThatTheLastShardsAreLost(t *testing.T) {
+	id := referencelog.ID{Firm: 1}
+	logs := memoryLogs{id: generateLog(id, 30)[:2*referencelog.ShardSize]}
+	source := createNodeWithEveryObjectKind(t, logs)
+	for name, repair := range map[string]func(*testNode){
+		"rebuild": func(n *testNode) { chaintest.Must(n.rebuildFrom(source)) },
+		"restart": func(n *testNode) {
+			n.archiver.ReferenceLogs = logs
+			requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+		},
+		"scrub without the log": func(n *testNode) {
+			n.archiver.Scrub = ScrubSchedule{BytesPerSecond: 1 << 30, PassInterval: time.Hour}
+			if n.runFor(t, time.Minute); n.store.GetDamageCount() == 0 {
+				t.Error("the scrub has not reported the loss")
+			}
+		},
+	} {
+		n := source.cloneNode()
+		for index := int64(1); index >= 0; index-- {
+			requireNoError(t, n.fileSystem.Remove("archive/"+getShardName(id, index)))
+			if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, errMissingObject) {
+				t.Fatalf("without the shards from %d on, the verification returned %v", index, err)
+			}
+		}
+		repair(n)
+		if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); err != nil {
+			t.Errorf("after the %s: %v", name, err)
+		}
+	}
+}
+
+func TestVerifyComparesTheLegacyShardsWithTheBlocks(t *testing.T) {
+	generated := &testChain{Generator: historygen.New(historygen.Options{Protocol: types.Protocol3}), heights: []*historygen.Height{nil}}
+	id, digest := referencelog.ID{IsLegacy: true}, referencelog.Digest{}
+	var own []byte
+	for range 4 {
+		height := generated.CommitBatches(generated.GenerateBatches(8, 3)...)
+		entries := height.Result.Results.ListReferenceEntries(func(firm types.FirmID) bool { return firm == id.Firm }, true)
+		if generated.heights = append(generated.heights, height); height.GetHeight() <= 3 {
+			own, digest = digest.AppendEntries(own, id, height.GetHeight(), entries.GetEntries(id.Firm))
+		}
+	}
+	n := generated.openNode(t, crashfs.New(), nil, Settings{SegmentHeights: 1}).appendHeights(4)
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	opened, replayed := chaintest.Must(n.getSource().openArchive(t.Context())), replayBounds{firstProtocol: types.Protocol3}
+	replayed.lastDigests.FirstHeight = 4
+	replayed.legacy = chaintest.Must(opened.computeLegacyDigests(t.Context(), []objectID{{kind: shardObject, log: id}}, replayed, 3))
+	forged, _ := referencelog.Digest{}.AppendEntries(nil, id, 1, make([]referencelog.Entry, 5))
+	for _, content := range [][]byte{own, forged} {
+		requireNoError(t, writeSmallObject(t.Context(), n.bucket, getShardName(id, 0), ReplaceObject, content))
+		if err := opened.checkUnreplayedShards(t.Context(), id, replayed, true); errors.Is(err, ErrInvalid) == bytes.Equal(content, own) {
+			t.Errorf("a shard of %d bytes gives %v, and the blocks give %d bytes", len(content), err, len(own))
 		}
 	}
 }

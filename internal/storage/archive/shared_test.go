@@ -266,3 +266,30 @@ func TestScrubPassEndsAtItsByteLimitAndTheNextOneResumes(t *testing.T) {
 	}
 	n.requireArchived()
 }
+
+func TestUploadThatLastsForHoursIsReportedAsAStall(t *testing.T) {
+	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings)
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	var stall error
+	n.archiver.lag.progressTime = time.Time{} // Run has another clock.
+	n.archiver.Bucket = &interleavingBucket{Bucket: n.bucket, writeIndex: 1, interleave: func() {
+		time.Sleep(busyStallTimeout + 5*stallReportInterval)
+		if stall = n.archiver.GetStall(); n.archiver.GetFailureCount() < 4 {
+			t.Errorf("%d failures were counted during the upload, expected one in each of the last minutes", n.archiver.GetFailureCount())
+		}
+	}}
+	if n.appendHeights(testTip).runFor(t, 20*time.Minute); stall == nil || n.archiver.GetStall() != nil {
+		t.Fatalf("the stall is %v during the upload and %v after it, expected an error only during it", stall, n.archiver.GetStall())
+	}
+}
+
+// Backfill leaves out those heights, so the writer would wait for them, and then store its whole backlog.
+func TestWipedWriterResumesAnArchiveThatEndsBelowTheRetention(t *testing.T) {
+	earlier := getTestChain().openNode(t, crashfs.New(), nil, testSettings)
+	requireNoError(t, earlier.appendHeights(12).archiver.ArchiveAndPrune(t.Context()))
+	n := earlier.openNode(t, crashfs.New(), earlier.bucket, testSettings).connectPeers(getTestChain()).syncState()
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	if n.requirePrunedHeight(testPrunedHeight); n.archiver.GetCheckedHeight() < testPrunedHeight {
+		t.Fatalf("the checked height is %d, expected at least %d", n.archiver.GetCheckedHeight(), testPrunedHeight)
+	}
+}

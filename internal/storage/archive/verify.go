@@ -126,7 +126,9 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	for _, object := range objects {
 		switch isWhole := report.TargetHeight == report.ArchivedHeight; object.kind {
 		case segmentObject:
-			replayed, err = opened.verifySpans(ctx, options, &report)
+			if replayed, err = opened.verifySpans(ctx, options, &report); err == nil && report.FirstHeight == 1 {
+				replayed.legacy, err = opened.computeLegacyDigests(ctx, objects, replayed, report.LastHeight)
+			}
 		case snapshotObject:
 			if isWhole {
 				err = opened.checkPendingSnapshot(ctx, types.Height(object.index))

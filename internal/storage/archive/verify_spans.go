@@ -48,6 +48,8 @@ type spanProgress struct {
 type replayBounds struct {
 	firstProtocol types.ProtocolVersion
 	lastDigests   ledger.ReferenceDigests
+	// legacy is zero unless the replay started at the genesis.
+	legacy legacyDigests
 }
 
 // verifySpans fills report up to the first error in the order of the heights.

@@ -3,6 +3,7 @@
 package historytree
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -120,6 +121,11 @@ func (t *Tree) ReadRoot(maxHeight types.Height) (root Root, err error) {
 			err = file.cutAt(maxHeight)
 		}
 		root = Root{Height: file.height, Hash: chain.NewHistory(uint64(file.height), file.readNode).GetRoot()}
+		// Each read cuts one damaged subtree, and a power loss can leave many.
+		for err = cmp.Or(err, file.err); errors.Is(file.err, errDamaged); {
+			file.err = nil
+			chain.NewHistory(uint64(file.height), file.readNode)
+		}
 		return err
 	})
 	return root, err

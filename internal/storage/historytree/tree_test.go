@@ -79,6 +79,19 @@ func TestTreeIsCutAtDamageAndEmptiedForAnotherChain(t *testing.T) {
 	}
 }
 
+func TestZeroedTailIsCutByOneRead(t *testing.T) {
+	disk, hashes := newDisk(t), newBlockHashes(100)
+	tree := New(disk, "data/tree")
+	requireNoError(t, tree.Append(computeRoot(hashes, 0), hashes))
+	file, err := disk.OpenForWriting("data/tree")
+	requireNoError(t, err)
+	_, err = file.WriteAt(make([]byte, (countNodes(100)-countNodes(37))*nodeBytes), countNodes(37)*nodeBytes)
+	requireNoError(t, err)
+	if _, err := tree.ReadRoot(100); err == nil || tree.GetHeight() != 37 {
+		t.Fatalf("got error %v and height %d, expected an error and height 37", err, tree.GetHeight())
+	}
+}
+
 func TestEveryBlockIsProvenUnderEveryLaterRoot(t *testing.T) {
 	const blockCount = 70
 	hashes, tree := newBlockHashes(blockCount), New(newDisk(t), "data/tree")

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -21,7 +23,9 @@ type openInstruction struct {
 	Counterparty string     `json:"counterparty,omitempty"`
 	// CounterpartyReference is that of the side that has matched a trade.
 	CounterpartyReference string    `json:"counterparty_reference,omitempty"`
-	Legs                  []openLeg `json:"legs"`
+	Legs                  []openLeg `json:"legs,omitempty"`
+	// Rows replaces Legs in a group that was posted before protocol 4.
+	Rows []action.GroupRow `json:"rows,omitempty"`
 }
 
 type openLeg struct {
@@ -35,6 +39,13 @@ type openLeg struct {
 func EncodeOpenInstructions(snapshot *chain.Snapshot) []byte {
 	var lines bytes.Buffer
 	firms, encoder := snapshot.GetDirectory().Firms, json.NewEncoder(&lines)
+	for _, firm := range firms {
+		for _, group := range firm.Groups {
+			if group.GetState(snapshot.GetView().Context.ParentTime) == ledger.GroupPending {
+				_ = encoder.Encode(openInstruction{Kind: "pending_group", Firm: firm.Name, Reference: group.Reference, Deadline: group.Deadline, Rows: group.Rows})
+			}
+		}
+	}
 	for instruction := range snapshot.GetInstructions().GetOpenInstructions() {
 		line := openInstruction{
 			Kind: instruction.Kind.String(), Firm: firms[instruction.Firm].Name, Reference: instruction.Reference,

@@ -126,3 +126,13 @@ func TestSuccessorKeepsPayeesAndDropsReservationsAndMandates(t *testing.T) {
 		t.Errorf("the account is %+v before and %+v after", before, after)
 	}
 }
+
+func TestOpenInstructionsIncludeAGroupFromBeforeProtocol4(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3})
+	state := fixture.NewState()
+	post := &action.PostGroup{Rows: []action.GroupRow{{Debit: 1, Credit: 0, Amount: 7, Asset: chaintest.USD}}, Deadline: fixture.Genesis.Time + 3_600_000}
+	chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "old-group", post))
+	if list := string(EncodeOpenInstructions(state.CaptureSnapshot())); !strings.Contains(list, `"reference":"old-group"`) || !strings.Contains(list, `"amount":"7"`) {
+		t.Errorf("the open instructions are %q, expected the group with its row", list)
+	}
+}
