@@ -49,3 +49,15 @@ func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.5.0 overwrites the slots in place, and fdatasync does not store the modification time.
+func TestLegacyMarkThatHasLostItsModificationTimeIsNoCopy(t *testing.T) {
+	birthTime := time.Unix(1_800_000_000, 0)
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime, lockBirthTime: birthTime.Add(-time.Hour)}
+	for _, parentDelay := range []time.Duration{time.Minute, -time.Second, -time.Minute} {
+		mark := &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(birthTime.Add(parentDelay))}
+		if origin.isCopy(0, mark, &consensus.VotingState{Position: consensus.Position{Height: 9}}) {
+			t.Errorf("with a parent %v after its birth, the original file counts as a copy", parentDelay)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (o Origin) getID() uint64 {
 
 // isCopy reports whether the file is not the one into which storedID was written with mark. earlier is the other slot, or nil.
 // Release 0.5.0 wrote 0. Its file is a copy if it was modified before its birth, got two heights at once, or was born after both were marked.
-// It replaced the file after each start, so an original can be born late too, after a stall. But a restore also gives a new lock file.
+// An original is born late too if it was replaced during a stall, and a power loss can undo its modification time. But a restore also gives a new lock file.
 func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bool {
 	if storedID != 0 {
 		return storedID != o.getID() && storedID != o.inode // An older kernel reports no birth time.
@@ -59,11 +59,10 @@ func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bo
 	if o.BirthTime.IsZero() || earlier == nil {
 		return !o.BirthTime.IsZero() && lifetime < 0
 	}
-	isLate := func(birthTime time.Time) bool {
-		return mark.Position.Height > 1 && birthTime.Sub(mark.ParentTime.ToTime()) > maxLegacyBirthDelay
-	}
-	hasTwoHeights := earlier.Position.Height != mark.Position.Height
-	return lifetime < 0 || (hasTwoHeights && lifetime < minLegacyLifetime) || (isLate(o.BirthTime) && isLate(o.lockBirthTime))
+	isBornAfter := func(birthTime time.Time, delay time.Duration) bool { return birthTime.Sub(mark.ParentTime.ToTime()) > delay }
+	isLate := mark.Position.Height > 1 && isBornAfter(o.BirthTime, maxLegacyBirthDelay) && isBornAfter(o.lockBirthTime, maxLegacyBirthDelay)
+	isWrittenAtOnce := earlier.Position.Height != mark.Position.Height && lifetime < minLegacyLifetime && isBornAfter(o.BirthTime, 0) && isBornAfter(o.lockBirthTime, 0)
+	return lifetime < 0 || isLate || isWrittenAtOnce
 }
 
 // CheckRecord returns why the signer record may be older than the validator's last signature, or nil. mark is the result of Open,

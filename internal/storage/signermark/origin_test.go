@@ -104,8 +104,11 @@ func TestMarkOfRelease050IsToldFromItsCopies(t *testing.T) {
 	if chaintest.Must(0, os.WriteFile(path, content, 0o600)); checkRecordAt(directory, 6) != nil {
 		t.Errorf("the original is refused: %v", checkRecordAt(directory, 6))
 	}
-	// A plain copy is modified at its birth, and one that preserves times before it.
-	for _, lifetime := range []time.Duration{0, -time.Hour} {
+	// A plain copy is modified at its birth, and one that preserves times before it. Only the former needs a new lock file.
+	for _, lifetime := range []time.Duration{-time.Hour, 0} {
+		if lifetime == 0 {
+			chaintest.Must(0, os.Remove(path+lockSuffix))
+		}
 		chaintest.Must(0, errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600)))
 		chaintest.Must(0, os.Chtimes(path, time.Time{}, chaintest.Must(ReadOrigin(vfs.OS{}, path)).BirthTime.Add(lifetime)))
 		if checkRecordAt(directory, 6) == nil {
