@@ -59,7 +59,9 @@ func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bo
 	if o.BirthTime.IsZero() || earlier == nil {
 		return !o.BirthTime.IsZero() && lifetime < 0
 	}
-	isBornAfter := func(birthTime time.Time, delay time.Duration) bool { return birthTime.Sub(mark.ParentTime.ToTime()) > delay }
+	isBornAfter := func(birthTime time.Time, delay time.Duration) bool {
+		return birthTime.Sub(mark.ParentTime.ToTime()) > delay
+	}
 	isLate := mark.Position.Height > 1 && isBornAfter(o.BirthTime, maxLegacyBirthDelay) && isBornAfter(o.lockBirthTime, maxLegacyBirthDelay)
 	isWrittenAtOnce := earlier.Position.Height != mark.Position.Height && lifetime < minLegacyLifetime && isBornAfter(o.BirthTime, 0) && isBornAfter(o.lockBirthTime, 0)
 	return lifetime < 0 || isLate || isWrittenAtOnce
