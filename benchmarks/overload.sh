@@ -46,7 +46,7 @@ wait_until() {
   return 1
 }
 
-has_own_namespace() { [[ $(readlink "/proc/$1/ns/net") != $(readlink /proc/self/ns/net) ]]; }
+has_own_namespace() { local name && name=$(readlink "/proc/$1/ns/net") && [[ $name != $(readlink /proc/self/ns/net) ]]; }
 
 # Each machine is a network namespace, 40 ms from the others through wanswitch. The load has a direct link to each.
 start_machines() {

@@ -406,7 +406,8 @@ func (d *delivery) abandonStalledAttempts() {
 			continue
 		}
 		// An own node that delivers receipts has a queue. Avoiding it would add a check and an attestation to each batch of a busy firm.
-		hasMissedBlocks := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && (!a.isAtOwnNode || !d.stalls.isDelivering(a.node, verifiedHeight))
+		hasMissedBlocks := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight &&
+			(!a.isAtOwnNode || !d.stalls.isDelivering(a.node, verifiedHeight) || d.stalls.isOvertaken(a, d.queue.commits.getProgress()))
 		if a.stall = d.stalls.findStall(a, d.stallCount == 0, hasMissedBlocks); a.stall == noStall && d.isDelayedByLag(a) {
 			a.stall = lagStall
 		}
@@ -424,7 +425,7 @@ func (d *delivery) abandonAttempt(a *attempt) {
 	case silenceStall:
 		d.pool.markSilent(a.node)
 	case omissionStall:
-		a.node.avoidAsEntry()
+		d.penalizeOmission(a)
 		d.overdueCount++
 	default:
 	}
@@ -436,6 +437,23 @@ func (d *delivery) abandonAttempt(a *attempt) {
 		if batch.attempt == a {
 			batch.setAttempt(nil)
 			batch.failureCount++
+		}
+	}
+}
+
+// penalizeOmission avoids the node of a, unless it is an own node that delivers the firm's other batches. If another firm's node is late
+// too with those of an overloaded firm, then the chain is the cause. The firm returns to its own nodes, because attestations would
+// add to that load for as long as it stays away. See journal/bugs/slow-links-decay-under-overload.md.
+func (d *delivery) penalizeOmission(a *attempt) {
+	if a.isAtOwnNode {
+		if !d.stalls.isDelivering(a.node, d.chain.getHeight()) {
+			a.node.avoidAsEntry()
+		}
+		return
+	}
+	if a.node.avoidAsForeignEntry(); d.firm != nil && d.queue.commits.getProgress().isOverloaded() {
+		for _, n := range d.firm.ownNodes {
+			n.endOwnEntryPenalty()
 		}
 	}
 }

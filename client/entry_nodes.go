@@ -22,7 +22,7 @@ const (
 func (c *Client) listOwnNodes(f *firm, failedNodes []*node, needsIndex bool) []*node {
 	failoverDelay := c.stalls.getFailoverDelay(&f.queue.commits)
 	nodes := slices.DeleteFunc(slices.Clone(f.ownNodes), func(n *node) bool {
-		return n.isAvoidedAsEntry() || n.isDownFor(failoverDelay) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes) ||
+		return n.isAvoidedAsOwnEntry() || n.isDownFor(failoverDelay) || slices.Contains(failedNodes, n) || n.mayHaveFailedWith(failedNodes) ||
 			(needsIndex && (!n.mayIndex(f.Firm) || time.Since(n.checkFailureTime.getTime()) < checkFailureMemory))
 	})
 	neededCount := min(f.countNeededNodes(), len(nodes))

@@ -77,8 +77,9 @@ type node struct {
 	downTime   time.Time
 	avoidUntil time.Time
 	statusTime time.Time
-	// Until avoidAsEntryUntil the node gets batches only if too few others are healthy.
-	avoidAsEntryUntil time.Time
+	// Until avoidAsEntryUntil the node gets batches only if too few others are healthy. avoidAsForeignEntryUntil does the same for
+	// the batches of other firms than its operator, which also wait for attestations.
+	avoidAsEntryUntil, avoidAsForeignEntryUntil time.Time
 	// indexedFirms is valid once hasStatus is set.
 	hasStatus    bool
 	indexedFirms []string
@@ -162,10 +163,34 @@ func (n *node) avoidAsEntry() {
 	n.avoidAsEntryUntil = time.Now().Add(entryPenalty)
 }
 
+func (n *node) avoidAsForeignEntry() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.avoidAsForeignEntryUntil = time.Now().Add(entryPenalty)
+}
+
+// endOwnEntryPenalty lets the node have the batches of its operator again.
+func (n *node) endOwnEntryPenalty() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if now := time.Now(); n.avoidAsEntryUntil.After(now) {
+		n.avoidAsEntryUntil, n.avoidAsForeignEntryUntil = now, now.Add(entryPenalty)
+	}
+}
+
 func (n *node) getEntryPenaltyEnd() time.Time {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.avoidAsForeignEntryUntil.After(n.avoidAsEntryUntil) {
+		return n.avoidAsForeignEntryUntil
+	}
 	return n.avoidAsEntryUntil
+}
+
+func (n *node) isAvoidedAsOwnEntry() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return time.Now().Before(n.avoidAsEntryUntil)
 }
 
 func (n *node) isAvoidedAsEntry() bool { return time.Now().Before(n.getEntryPenaltyEnd()) }

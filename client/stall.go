@@ -16,6 +16,8 @@ const (
 	receiptRoundTripCount = 4
 	// A queue excuses at most maxQueueFactor receipt timeouts, so a node cannot hold batches by passing on a few.
 	maxQueueFactor = 4
+	// The batches of an overloaded firm are late after queueDelayFactor times the mean delay of its receipts.
+	queueDelayFactor = 2
 	// A firm with at most smallFirmWork in its commit window can afford to resend all of it at the first doubt.
 	smallFirmWork = 8192
 	// failoverDelayPerWork is about what the nodes spend on each unit of work that is sent again.
@@ -69,6 +71,20 @@ func (s *stallDetector) hasMetChainStall(a *attempt) bool {
 // getReceiptTimeout allows a batch to miss one block.
 func (s *stallDetector) getReceiptTimeout() time.Duration {
 	return 2*s.blockInterval + receiptProcessingTime + receiptRoundTripCount*time.Duration(s.pool.networkDelay.Load())
+}
+
+// getOmissionTimeout returns how long a batch of a firm with progress may wait in queues that the firm has filled itself.
+func (s *stallDetector) getOmissionTimeout(progress receiptProgress) time.Duration {
+	timeout := s.getReceiptTimeout()
+	if !progress.isOverloaded() {
+		return timeout
+	}
+	return min(max(timeout, queueDelayFactor*progress.meanDelay), maxQueueFactor*timeout)
+}
+
+// isOvertaken reports whether the firm with progress has receipts of batches that were sent so long after a that no queue explains it.
+func (s *stallDetector) isOvertaken(a *attempt, progress receiptProgress) bool {
+	return progress.latestSendTime.Sub(a.sendTime) > s.getOmissionTimeout(progress) && !s.hasMetChainStall(a)
 }
 
 // isDelivering reports whether n has sent receipts within the receipt timeout, or of one of the last blocks.
@@ -128,7 +144,7 @@ func (s *stallDetector) isOmitted(a *attempt, window *commitWindow, isFirst, has
 		age = time.Since(s.chainStallTime.getTime())
 	}
 	// Heights alone mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
-	isLate := hasMissedBlocks && age > timeout+a.upload.allowance
+	isLate := hasMissedBlocks && age > s.getOmissionTimeout(progress)+a.upload.allowance
 	if a.isAtOwnNode {
 		return isLate
 	}

@@ -167,6 +167,60 @@ func TestOwnNodeKeepsItsBacklogWhileItDeliversReceipts(t *testing.T) {
 	}
 }
 
+func TestBatchThatAnOwnNodeOmitsAmongOthersGoesToASecondNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStallFixture(new(node))
+		d := f.newDelivery(true)
+		d.chain.height = 12
+		for !f.attempt.isAbandoned() && time.Since(f.attempt.sendTime) < time.Minute {
+			later := &attempt{node: f.attempt.node, sendTime: time.Now()}
+			time.Sleep(500 * time.Millisecond)
+			d.stalls.recordReceipts(later, f.window, later.sendTime)
+			d.abandonStalledAttempts()
+		}
+		if age := time.Since(f.attempt.sendTime); age > 4*time.Second || f.attempt.node.isAvoidedAsEntry() {
+			t.Errorf("the attempt stalled after %v, and isAvoidedAsEntry is %t; expected at most 4 s and false", age, f.attempt.node.isAvoidedAsEntry())
+		}
+	})
+}
+
+func TestOverloadedFirmWaitsTwiceAsLongAsItsReceiptsTake(t *testing.T) {
+	const ms = time.Millisecond
+	for meanDelay, expectedAge := range map[time.Duration]time.Duration{time.Second: 3100 * ms, 3 * time.Second: 6150 * ms, time.Minute: 10150 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newStallFixture(new(node))
+			f.attempt.isAtOwnNode, f.window.progress.meanDelay = true, meanDelay
+			if age := f.measureStall(f.window.recordFull); age != expectedAge {
+				t.Errorf("with a mean delay of %v, the attempt stalled after %v, expected %v", meanDelay, age, expectedAge)
+			}
+		})
+	}
+}
+
+func TestOverloadedFirmReturnsToItsOwnNodesIfAnotherFirmsNodeIsLateToo(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newLagFixture()
+			if f.runChain(1, nil, nil); isOverloaded {
+				f.queue.commits.recordFull()
+			}
+			omitBatches := func(n *node) {
+				f.abandonAttempt(&attempt{node: n, isAtOwnNode: n != f.other, stall: omissionStall, upload: f.queue.uploads.startUpload(1)})
+			}
+			omitBatches(f.own)
+			if omitBatches(f.sibling); f.selectOwnNode(f.firm, nil, false) != nil {
+				t.Fatal("an own node is selected after its omission")
+			}
+			if omitBatches(f.other); (f.selectOwnNode(f.firm, nil, false) != nil) != isOverloaded || !f.other.isAvoidedAsEntry() {
+				t.Errorf("with isOverloaded = %t, expected an own node exactly then, and that the other node is avoided", isOverloaded)
+			}
+			if f.selectOwnNode(&firm{FirmKey: FirmKey{Firm: "other"}, ownNodes: []*node{f.other}, queue: f.queue}, nil, false) == nil {
+				t.Error("the other node is avoided for the batches of its own firm too")
+			}
+		})
+	}
+}
+
 func TestStallOfTheChainIsNoOmissionOfTheEntryNode(t *testing.T) {
 	const stallDuration = 20 * time.Second
 	// The backlog's first block has a later batch, and each further one has the receipts of the firm, if hasReceipts.

@@ -77,6 +77,28 @@ func TestSlowLinksLowerTheCreditOnlyBesideLateCommits(t *testing.T) {
 	}
 }
 
+// Firm 1 has committed nothing, because its backlog waits at another node. This node has none.
+func TestColdWindowStaysAwayWhileOverloadedLinksAreSlow(t *testing.T) {
+	slow := window{interval: time.Second, headroomFraction: 1, areLinksSlow: true}
+	addBlock := func(delay time.Duration) {
+		slow.addBlock(blockSample{duration: time.Second, work: 10_000, workByRoute: map[route]types.Work{{firm: 0}: 10_000}}, delay, false)
+	}
+	addBlock(2 * time.Second)
+	for index := range 15 {
+		if busyLimit, quietLimit := slow.getFirmSize(0, 0), slow.getFirmSize(1, 0); busyLimit > 35_000 || quietLimit < 10_000 || quietLimit > 17_000 {
+			t.Fatalf("%d heights after a late commit, the windows are %d and %d, expected at most 35,000, and 10,000 to 17,000", index, busyLimit, quietLimit)
+		}
+		addBlock(0)
+	}
+	// The claim may be false.
+	for range 20 {
+		addBlock(0)
+	}
+	if limit := slow.getFirmSize(1, 0); limit < coldStartWorkRate {
+		t.Errorf("the window is %d after 35 timely commits, expected at least %d", limit, coldStartWorkRate)
+	}
+}
+
 func TestDroppedBatchReturnsItsCredit(t *testing.T) {
 	gate := newStalledGate()
 	gate.ReleaseBatch(gate.now, gate.fillFirmQueue(0, "")[0].ID)

@@ -18,6 +18,8 @@ const (
 	// A late commit, which may be a faulty proposer's, halves the headroom, and each further one in a row divides it by headroomDivisor.
 	// A timely one multiplies it by headroomFactor, unless a backlog waits for it.
 	headroomDivisor, headroomFactor = 8, 4
+	// slowLinkHeadroomFactor applies instead while links are claimed to be slow. A backlog at other nodes would take the headroom at once.
+	slowLinkHeadroomFactor = 1.25
 	// maxHeightStretch is the duration of a height, relative to an unloaded one, above which its commit is late.
 	maxHeightStretch = 1.1
 	// Congestion lasts for congestedBlockCount commits after a repeated late one.
@@ -65,7 +67,10 @@ func (w *window) getFirmSize(firm types.FirmID, heightAge time.Duration) types.W
 	size, headroomFraction := usualCredit, w.headroomFraction
 	switch {
 	case w.rates.isQuiet(firm):
-		headroomFraction = 1
+		// On slow links a firm can be quiet because its backlog waits behind those of others.
+		if !w.areLinksSlow {
+			headroomFraction = 1
+		}
 	case w.areLinksSlow && w.isCongested():
 		size, headroomFraction = slowLinkCredit, 0
 	case heightAge > w.getTargetDelay():
@@ -114,7 +119,11 @@ func (w *window) addBlock(sample blockSample, delay time.Duration, hasBacklog bo
 	case isLate:
 		w.headroomFraction /= 2
 	case !hasBacklog:
-		w.headroomFraction = min(max(headroomFactor*w.headroomFraction, float64(minWindow)/w.getMaxHeadroom()), 1)
+		factor := float64(headroomFactor)
+		if w.areLinksSlow {
+			factor = slowLinkHeadroomFactor
+		}
+		w.headroomFraction = min(max(factor*w.headroomFraction, float64(minWindow)/w.getMaxHeadroom()), 1)
 	}
 	if w.wasLate = isLate; !isLate {
 		w.rates.includeLatestRates(w.interval)

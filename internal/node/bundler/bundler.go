@@ -82,6 +82,8 @@ func (b *Bundler) Close() {
 
 func (b *Bundler) getNow() time.Duration { return b.config.GetElapsedTime(b.startTime) }
 
+func (b *Bundler) areLinksSlow() bool { return b.config.AreLinksSlow != nil && b.config.AreLinksSlow() }
+
 // GetUsages returns the window of each of firms, and the gate's target delay.
 func (b *Bundler) GetUsages(firms []types.FirmID) (usages []admission.Usage, targetDelay time.Duration) {
 	b.mutex.Lock()
@@ -117,7 +119,7 @@ func (b *Bundler) followCommits(height types.Height) {
 func (b *Bundler) handleCommit(block *history.Block) {
 	commit := admission.Commit{
 		Block: block.Block, Executed: block.Results.GetBatches(), Parameters: &b.config.State.GetView().Parameters, QuorumDelay: b.config.GetQuorumDelay(),
-		AreLinksSlow: b.config.AreLinksSlow != nil && b.config.AreLinksSlow(),
+		AreLinksSlow: b.areLinksSlow(),
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -105,6 +105,27 @@ func (n *testNode) expectNothingHeld() {
 	}
 }
 
+func TestBundlesAreSmallWhileTheLinksAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startTestNode(t)
+		node.config.AreLinksSlow = func() bool { return true }
+		for index := range 100 {
+			node.submitRow(0, 0, fmt.Sprint(index))
+		}
+		time.Sleep(time.Second)
+		batchCount := 0
+		for len(node.bundles) > 0 {
+			bundle := <-node.bundles
+			if batchCount += len(bundle.Batches); len(bundle.Batches) > 14 {
+				t.Errorf("a bundle has %d batches, expected at most 14", len(bundle.Batches))
+			}
+		}
+		if batchCount != 100 {
+			t.Errorf("%d batches were bundled, expected 100", batchCount)
+		}
+	})
+}
+
 func TestBatchesOfOneFirmAreGatheredAcrossCallsAndActionsGoAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startTestNode(t)

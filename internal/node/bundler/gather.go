@@ -16,6 +16,9 @@ const (
 	// maxGatheredWork bounds a bundle of several batches. Its own signature then adds under 1%, and relays and proposers
 	// can still alternate between firms in small steps.
 	maxGatheredWork = 128 * types.SignatureWork
+	// maxSlowLinkWork replaces it on slow links. Each link holds a bundle, so their size sets how much later than the entry node's own site
+	// the others get one, and how long another firm's bundle waits behind it.
+	maxSlowLinkWork = maxGatheredWork / 8
 	// A firm's bundles close at least minBundleSpacing apart, or maxBundleSpacing while the next cut is half an interval away.
 	minBundleSpacing, maxBundleSpacing = 10 * time.Millisecond, 100 * time.Millisecond
 )
@@ -65,7 +68,11 @@ func (b *Bundler) gatherBundles(firm *firmState) {
 			return
 		}
 		height := b.config.State.GetView().GetHeight()
-		for _, group := range groupTickets(slices.DeleteFunc(tickets, b.dropIfInadmissible)) {
+		maxWork := maxGatheredWork
+		if b.areLinksSlow() {
+			maxWork = maxSlowLinkWork
+		}
+		for _, group := range groupTickets(slices.DeleteFunc(tickets, b.dropIfInadmissible), maxWork) {
 			b.startBundle(firm, &draft{tickets: group, height: height})
 		}
 		if wait.ForDelay(b.lifetime, spacing) != nil {
@@ -93,11 +100,11 @@ func (b *Bundler) dropIfInadmissible(ticket *Ticket) (isDropped bool) {
 }
 
 // groupTickets splits one firm's tickets, in order, into bundles. A group or an action goes alone.
-func groupTickets(tickets []*Ticket) (groups [][]*Ticket) {
+func groupTickets(tickets []*Ticket, maxWork types.Work) (groups [][]*Ticket) {
 	var work types.Work
 	for index, ticket := range tickets {
 		batch := ticket.batch
-		if work += batch.GetWork(); index == 0 || work > maxGatheredWork || batch.Kind != types.TransferBatch || tickets[index-1].batch.Kind != types.TransferBatch {
+		if work += batch.GetWork(); index == 0 || work > maxWork || batch.Kind != types.TransferBatch || tickets[index-1].batch.Kind != types.TransferBatch {
 			groups, work = append(groups, nil), batch.GetWork()
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], ticket)

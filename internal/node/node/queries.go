@@ -55,5 +55,6 @@ func (n *node) openReferenceService() {
 		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
 		Network: transport.AddQuorumDelay(n.network, n.prober.GetQuorumDelay), NodeKey: n.home.NodeKey, WaitForHeight: n.history.WaitForHeight,
 		TrySpendRepair: n.replica.Broadcast.TrySpendRepair,
+		AreLinksSlow:   n.replica.Broadcast.AreLinksSlow,
 	})
 }

@@ -15,7 +15,14 @@ const (
 	// An uplink sends burstBytes at once, and at least minUplinkBytesPerSecond. That rate also bounds the hedges, which count too.
 	burstBytes, minUplinkBytesPerSecond = 64 << 10, 512 << 10
 	transferPollInterval                = 50 * time.Millisecond
+	// On slow links, requests and responses wait behind the bundles. So requests leave at only minSlowLinkBytesPerSecond, and a
+	// response takes up to slowLinkHedgeDelay. The claim of slow links may be false, so it excuses at most maxSlowLinkTransferTime.
+	// See journal/bugs/slow-links-decay-under-overload.md.
+	minSlowLinkBytesPerSecond                   = 32 << 10
+	slowLinkHedgeDelay, maxSlowLinkTransferTime = time.Second, 4 * time.Second
 )
+
+func (s *Service) areLinksSlow() bool { return s.config.AreLinksSlow != nil && s.config.AreLinksSlow() }
 
 // getTransferTime returns the longest time that the unanswered requests of the lookups up to last can still take to leave.
 func (s *Service) getTransferTime(last *lookup) time.Duration {
@@ -27,7 +34,11 @@ func (s *Service) getTransferTime(last *lookup) time.Duration {
 			byteCount += len(open.payload) * max(len(open.unansweredPeers)-open.latePeerCount, 0)
 		}
 	}
-	return ratelimit.GetCost(max(byteCount-burstBytes, 0), minUplinkBytesPerSecond)
+	transferTime := ratelimit.GetCost(max(byteCount-burstBytes, 0), minUplinkBytesPerSecond)
+	if s.areLinksSlow() {
+		return max(transferTime, min(ratelimit.GetCost(byteCount, minSlowLinkBytesPerSecond), maxSlowLinkTransferTime))
+	}
+	return transferTime
 }
 
 // wave is the validators that a lookup has asked at one time.

@@ -42,6 +42,32 @@ func TestLargeRequestIsRepeatedOnlyForSilentWitnesses(t *testing.T) {
 	}
 }
 
+func TestRequestsThatWaitOnSlowLinksAreNotRepeated(t *testing.T) {
+	const firmCount, lookupCount, queueTime = 12, 10, 900 * time.Millisecond
+	for name, test := range map[string]struct {
+		ownScript       script
+		maxRequestCount int
+	}{"own firm answers": {script{kind: answerKind, delay: queueTime}, lookupCount}, "own firm is silent": {isSilent, lookupCount * 7}} {
+		scripts := map[types.FirmID]script{0: test.ownScript}
+		for firm := types.FirmID(1); firm < firmCount; firm++ {
+			scripts[firm] = script{kind: answerKind, delay: queueTime}
+		}
+		network := newScriptedNetworkOfFirms(firmCount, firmCount, scripts)
+		network.service.config.AreLinksSlow = func() bool { return true }
+		synctest.Test(t, func(t *testing.T) {
+			network.service.startTime = time.Now()
+			for range lookupCount {
+				if _, err := network.service.FetchUses(t.Context(), 0, testQueries, 10); err != nil {
+					t.Errorf("%s: %v", name, err)
+				}
+			}
+			if time.Sleep(queueTime); network.requestCount > test.maxRequestCount {
+				t.Errorf("%s: %d requests, expected at most %d", name, network.requestCount, test.maxRequestCount)
+			}
+		})
+	}
+}
+
 func TestAnswersFromTheOwnSiteDoNotMakeRemoteWitnessesLate(t *testing.T) {
 	const firmCount, witnessCount, transferTime = 40, 15, 2 * time.Second
 	queries := make([]types.ReferenceQuery, maxRequestQueries)

@@ -73,6 +73,9 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 	// The peer may get the requested height a round trip later than this node.
 	delay := transport.GetQuorumDelay(s.config.Network)
 	timeout := lookupTimeout + 2*delay + transport.GetSlowStartTime(len(open.payload), delay)
+	if s.areLinksSlow() { // The waves are further apart.
+		timeout *= 2
+	}
 	// The timeouts leave out the time that the requests take to leave, of which the waves before the latest had transferDuration.
 	latest, transferDuration := &wave{sendTime: open.startTime, transferEndTime: open.startTime}, time.Duration(0)
 	for minCount := 1; !answers.isDecided(); {

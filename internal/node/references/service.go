@@ -23,6 +23,8 @@ type Config struct {
 	WaitForHeight func(context.Context, types.Height) error
 	// TrySpendRepair, if set, reports whether the node's repair budget pays for a spare request of byteCount.
 	TrySpendRepair func(byteCount int) bool
+	// AreLinksSlow, if set, is broadcast.Service.AreLinksSlow.
+	AreLinksSlow func() bool
 }
 
 // Service asks peers about references and answers them, on transport.References. Every peer is a validator or

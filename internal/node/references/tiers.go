@@ -46,7 +46,8 @@ func (s *Service) listTiers(count *responders) (tiers [][]*types.Validator, rese
 		}
 	}
 	var first []*types.Validator
-	isDoubted := count.hasBypassedOwnFirm && !slices.ContainsFunc(own, func(validator *types.Validator) bool { return validator.NodeKey == s.self || !s.isUntried(validator) })
+	isDoubted := count.hasBypassedOwnFirm && !s.areLinksSlow() &&
+		!slices.ContainsFunc(own, func(validator *types.Validator) bool { return validator.NodeKey == s.self || !s.isUntried(validator) })
 	if len(own) > 0 && !isDoubted && !slices.ContainsFunc(own, s.isSilent) { // A firm's validators tend to fail together.
 		first, own = own[:1], own[1:]
 	}
@@ -115,6 +116,9 @@ func countNeededWitnesses(candidates []*types.Validator, rule *types.WitnessRule
 
 func (s *Service) getHedgeDelay(peer transport.PeerID) time.Duration {
 	roundTrip, _ := transport.RemoveQuorumDelay(s.config.Network).GetRoundTrip(peer)
+	if s.areLinksSlow() {
+		return roundTrip + slowLinkHedgeDelay
+	}
 	return max(hedgeDelay, roundTrip+answerTime)
 }
 

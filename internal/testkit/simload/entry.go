@@ -10,8 +10,8 @@ import (
 
 // These are the values of package bundler, which needs real clocks.
 const (
-	bundleInterval            = 10 * time.Millisecond
-	maxBundleWork  types.Work = 1024
+	bundleInterval                                  = 10 * time.Millisecond
+	maxBundleWork, maxSlowLinkBundleWork types.Work = 1024, 128
 )
 
 // overdueBlockCount is the value of package client.
@@ -111,10 +111,14 @@ func (c *Cluster) scheduleBundling(entry *Node) {
 	entry.isBundlingScheduled = true
 	c.Schedule(entry.nextBundleTime-c.GetTime(), func() {
 		entry.isBundlingScheduled, entry.nextBundleTime = false, c.GetTime()+bundleInterval
-		for _, batches := range groupBatches(entry.gate.TakeAdmittedBatches()) {
+		maxWork := maxBundleWork
+		if entry.Broadcast.AreLinksSlow() {
+			maxWork = maxSlowLinkBundleWork
+		}
+		for _, batches := range groupBatches(entry.gate.TakeAdmittedBatches(), maxWork) {
 			c.bundleBatches(entry, batches)
 		}
-		for _, batches := range groupBatches(entry.ungatedBatches) {
+		for _, batches := range groupBatches(entry.ungatedBatches, maxBundleWork) {
 			_ = entry.Mempool.SubmitBundle(c.Chain.SignBundle(entry.Endpoint.Label, batches)) // A refused batch stays unconfirmed.
 		}
 		entry.ungatedBatches = nil
@@ -122,11 +126,11 @@ func (c *Cluster) scheduleBundling(entry *Node) {
 }
 
 // groupBatches splits batches, in order, into those of each bundle.
-func groupBatches(batches []*types.Batch) (groups [][]*types.Batch) {
+func groupBatches(batches []*types.Batch, maxWork types.Work) (groups [][]*types.Batch) {
 	for len(batches) > 0 {
 		batchCount := 1
 		for work := batches[0].GetWork(); batchCount < len(batches) && batches[batchCount].GetRowFirm(0) == batches[0].GetRowFirm(0) &&
-			work+batches[batchCount].GetWork() <= maxBundleWork; batchCount++ {
+			work+batches[batchCount].GetWork() <= maxWork; batchCount++ {
 			work += batches[batchCount].GetWork()
 		}
 		groups, batches = append(groups, batches[:batchCount]), batches[batchCount:]
