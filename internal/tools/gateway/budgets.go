@@ -14,13 +14,16 @@ import (
 )
 
 const (
-	// A message of up to maxSmallMessageBytes and a report of up to maxSmallReportEntries wait for no other request.
+	// A message of up to maxSmallMessageBytes is parsed, and a report of up to maxSmallReportEntries is built, without a wait for another.
 	maxSmallMessageBytes  = 128 << 10
 	maxSmallReportEntries = 1000
 	// maxParsedBytes bounds the larger messages that are being received and parsed at once.
 	maxParsedBytes = 4 * iso20022.MaxMessageBytes
 	// parseCostFactor charges a message for its elements: an eighth of the largest message can have the most that are allowed.
 	parseCostFactor = 8
+	// maxOpenTransactions bounds those of the messages that wait for the ledger, at about 3 kB each. A message of up to
+	// maxUnchargedTransactions takes no more than its connection, and waits for no other.
+	maxOpenTransactions, maxUnchargedTransactions = 50_000, 16
 	// maxLargeReports bounds the larger reports that are being built or sent.
 	maxLargeReports = 3
 	// maxFeedReads bounds the pages of notifications that are being read and encoded. More would also take the payments' connections.
@@ -49,6 +52,17 @@ func (g *gateway) reserveReport(request *exchange, entryCount int) error {
 	}
 	request.holdsReportSlot = true
 	return nil
+}
+
+// reserveTransactions lets a request hold count transactions, with their rows and results, until it calls release.
+func (g *gateway) reserveTransactions(ctx context.Context, count int) (release func(), _ error) {
+	if count <= maxUnchargedTransactions {
+		return func() {}, nil
+	}
+	if err := g.transactionBudget.Acquire(ctx, int64(count)); err != nil {
+		return nil, fmt.Errorf("the gateway waits for the results of up to %d transactions of other messages: %w", maxOpenTransactions, err)
+	}
+	return func() { g.transactionBudget.Release(int64(count)) }, nil
 }
 
 // idleTimeoutReader fails a read that takes longer than uploadIdleTimeout, or ends after deadline.

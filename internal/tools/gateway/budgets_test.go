@@ -46,6 +46,29 @@ func TestStalledUploadsDelayNoSmallMessage(t *testing.T) {
 	})
 }
 
+func TestMessagesThatWaitForTheLedgerHaveBoundedTransactions(t *testing.T) {
+	const transactionCount = 100
+	g := &gateway{parseBudget: semaphore.NewWeighted(maxParsedBytes), transactionBudget: semaphore.NewWeighted(2 * transactionCount)}
+	synctest.Test(t, func(t *testing.T) {
+		readRequest := func(count int) (release func(), err error) {
+			body := `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03"><FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr>` +
+				strings.Repeat("<TxInf><OrgnlUETR>3f2b8c1e-5d47-4a90-b6e3-0c9d7a51f428</OrgnlUETR></TxInf>", count) + "</FIToFIPmtStsReq></Document>"
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, release, err = g.readMessage(&exchange{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/messages", strings.NewReader(body))})
+			return release, err
+		}
+		release := chaintest.Must(readRequest(transactionCount))
+		chaintest.Must(readRequest(transactionCount))
+		if _, err := readRequest(transactionCount); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the error of a message beyond the budget is %v, expected its timeout", err)
+		}
+		chaintest.Must(readRequest(maxUnchargedTransactions))
+		release()
+		chaintest.Must(readRequest(transactionCount))
+	})
+}
+
 // blockedWriter is a stream whose peer takes no answer until unblock is closed.
 type blockedWriter struct {
 	*httptest.ResponseRecorder

@@ -56,14 +56,15 @@ type Config struct {
 
 type gateway struct {
 	Config
-	metrics      *metrics
-	answers      *answerQueue
-	requestCount atomic.Uint64
-	parseBudget  *semaphore.Weighted
-	reportSlots  *semaphore.Weighted
-	chainTag     chainTag
-	feedSlots    *semaphore.Weighted
-	feedReads    singleflight.Group
+	metrics           *metrics
+	answers           *answerQueue
+	requestCount      atomic.Uint64
+	parseBudget       *semaphore.Weighted
+	transactionBudget *semaphore.Weighted
+	reportSlots       *semaphore.Weighted
+	chainTag          chainTag
+	feedSlots         *semaphore.Weighted
+	feedReads         singleflight.Group
 	// readFeed is that of Client.
 	readFeed  func(context.Context, client.FeedRequest) (*client.FeedPage, error)
 	keyProbe  keyProbe
@@ -113,7 +114,8 @@ func NewHandler(config Config) http.Handler {
 	g, mux := &gateway{
 		Config: config, answers: newAnswerQueue(), metrics: newMetrics(config.Registerer),
 		parseBudget: semaphore.NewWeighted(maxParsedBytes), reportSlots: semaphore.NewWeighted(maxLargeReports), feedSlots: semaphore.NewWeighted(maxFeedReads),
-		chainTag: newChainTag(config.Genesis), readFeed: config.Client.ReadFeed, recorder: iso20022.NewRecorder(config.Client, config.Genesis),
+		transactionBudget: semaphore.NewWeighted(maxOpenTransactions),
+		chainTag:          newChainTag(config.Genesis), readFeed: config.Client.ReadFeed, recorder: iso20022.NewRecorder(config.Client, config.Genesis),
 	}, http.NewServeMux()
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {

@@ -24,25 +24,27 @@ func readBody(body io.Reader, maxBytes int64) ([]byte, error) {
 	return data, nil
 }
 
-func (g *gateway) readMessage(request *exchange) (*iso20022.Message, error) {
-	data, release, err := g.receiveMessage(request)
+// readMessage keeps the budget for parsing until the message has that for its transactions, which the caller must release.
+func (g *gateway) readMessage(request *exchange) (message *iso20022.Message, release func(), err error) {
+	data, releaseBytes, err := g.receiveMessage(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	defer release()
-	message, err := iso20022.ReadMessage(data, time.Now())
-	if err != nil {
-		return nil, newBadRequestError("%w", err)
+	defer releaseBytes()
+	if message, err = iso20022.ReadMessage(data, time.Now()); err != nil {
+		return nil, nil, newBadRequestError("%w", err)
 	}
-	return message, nil
+	release, err = g.reserveTransactions(request.Context(), len(message.Transactions))
+	return message, release, err
 }
 
 // handleMessage answers a refused message with an HTTP error instead of a pacs.002, because RJCT would be a claim about its UETR.
 func (g *gateway) handleMessage(request *exchange) (response, error) {
-	message, err := g.readMessage(request)
+	message, release, err := g.readMessage(request)
 	if err != nil {
 		return response{}, err
 	}
+	defer release()
 	ctx, answer := request.Context(), response{contentType: xmlType}
 	switch message.Purpose {
 	case iso20022.StatusPurpose, iso20022.CancellationPurpose:
