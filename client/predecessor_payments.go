@@ -5,7 +5,7 @@ import "github.com/zuvaro-exchange-union/zuvaro/types"
 // PredecessorPayment is a row that settled on a predecessor of the chain.
 type PredecessorPayment struct {
 	types.Position
-	// Reference is the row's or, if HasSameTerms is set, possibly a lookalike of that.
+	// Reference is the row's or, if HasSameTerms is set, possibly a lookalike of that. It is empty for an unknown lookalike.
 	Reference string
 	// HasSameTerms says that the row had the accounts and the amount of the query. Otherwise they differ in an unknown way.
 	HasSameTerms bool
@@ -19,7 +19,8 @@ func (c *Client) HasPredecessorUses(firmName string) bool {
 
 // FindPredecessorPayment returns the firm's settled row with the accounts and amount of transfer and its reference or a lookalike, or nil.
 // A reference file has only a hash of those terms, so if the credit account may have been another, acceptsOtherTerms
-// also finds the common spellings of the reference with any terms. If a read finds the file damaged, every later submission fails.
+// also finds a lookalike that paid the CreditFirm of transfer and, because an export of release 0.5.0 lacks those, the common
+// spellings of the reference with any terms. If a read finds the file damaged, every later submission fails.
 func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfer, acceptsOtherTerms bool) *PredecessorPayment {
 	if !c.HasPredecessorUses(firmName) {
 		return nil
@@ -34,6 +35,9 @@ func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfe
 	if acceptsOtherTerms {
 		if spelling, use := file.FindSettledSpelling(transfer.Reference); spelling != "" {
 			return &PredecessorPayment{use.Position, spelling, false}
+		}
+		if use, isFound := file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()}); isFound {
+			return &PredecessorPayment{use.Position, "", false}
 		}
 	}
 	return nil

@@ -16,7 +16,8 @@ var (
 	zeroFractionPattern = regexp.MustCompile(`^(\p{Sc}? ?\d+)[.,]0+( ?[%\p{Sc}]?)$`)
 	clockPattern        = regexp.MustCompile(`^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?):(\d\d)(?:(:\d\d)(?:[.,]0+)?)?(?: ?([AaPp])[Mm])?(?:Z| UTC| ?[+-]\d\d:?\d\d)?$`)
 	// serialPattern matches a spreadsheet's number of days, which is less than 1 for a time without a date.
-	serialPattern = regexp.MustCompile(`^(?:0|[345]\d{4})(?:[.,]\d+)?$`)
+	serialPattern      = regexp.MustCompile(`^(?:0|[345]\d{4})(?:[.,]\d+)?$`)
+	roundedDatePattern = regexp.MustCompile(`^20\d\d(0[1-9]|1[0-2])[0-3]\d([.,]\d?[1-9])?$`)
 	// namedDatePattern matches a day and a word in either order, and an optional year.
 	namedDatePattern = regexp.MustCompile(`^(?:(\d\d?)[-/. ]+(\pL+)\.?|(\pL+)[-/. ]+(\d\d?))(?:[-/., ]+(\d\d|\d{4}))?$`)
 	// dayMonthPattern and monthYearPattern take any word for a month, because no list has the names of every locale.
@@ -44,6 +45,7 @@ func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []s
 			texts = append(texts, digits)
 		}
 	}
+	texts = appendUnroundedDates(appendFractionSpellings(texts, text), text)
 	// The patterns are slow, and these two values exclude most of them.
 	letterRunCount, isClock := countLetterRuns(text), strings.Contains(text, ":")
 	switch firstOther := strings.IndexFunc(text, isNotDigit); {
@@ -98,6 +100,42 @@ func appendNumberSpellings(texts []string, text string) []string {
 		texts = append(texts, parts[1]+parts[2])
 	}
 	return appendDateSpellings(texts, text)
+}
+
+// appendFractionSpellings appends nothing unless text is a decimal fraction, which may have been a percentage or a mixed number.
+func appendFractionSpellings(texts []string, text string) []string {
+	const maxDenominator = 16
+	index := strings.IndexFunc(text, isNotDigit)
+	if index < 1 || (text[index] != '.' && text[index] != ',') || !isSpreadsheetInteger(strings.TrimLeft(text[:index]+text[index+1:], "0")) {
+		return texts
+	}
+	whole, fraction := text[:index], text[index+1:]+"00"
+	percentage := strings.TrimSuffix(strings.TrimRight(fraction[:2]+"."+fraction[2:], "0"), ".")
+	if percentage = strings.TrimLeft(whole+percentage, "0"); percentage != "" && percentage[0] != '.' {
+		texts = append(texts, strings.Replace(percentage, ".", text[index:index+1], 1)+"%")
+	}
+	value, _ := strconv.ParseFloat("0."+fraction, 64) // It has only digits.
+	for denominator := 2.0; denominator <= maxDenominator && value > 0; denominator++ {
+		if numerator := math.Round(value * denominator); math.Abs(numerator/denominator-value) < 1e-7 {
+			return append(texts, fmt.Sprintf("%s %.0f/%.0f", whole, numerator, denominator))
+		}
+	}
+	return texts
+}
+
+// appendUnroundedDates appends the dates with a sequence number, such as 20270110.001, that the format General rounds to text.
+// It keeps 11 characters, which are two decimal places here.
+func appendUnroundedDates(texts []string, text string) []string {
+	const layout = "20060102"
+	if len(text) < len(layout) || len(text) > len(layout+".00") || !roundedDatePattern.MatchString(text) {
+		return texts
+	}
+	date, fraction := text[:len(layout)], strings.TrimLeft(text[len(layout):], ".,")
+	rounded := parseDigits((fraction + "000")[:3])
+	for number := max(rounded-5, 1); number < rounded+5; number++ {
+		texts = append(texts, fmt.Sprintf("%s.%03d", date, number))
+	}
+	return texts
 }
 
 // countLetterRuns returns the number of maximal sequences of letters in text. A mark continues one.
@@ -201,6 +239,9 @@ func appendClockSpellings(texts []string, date string, hour, minute int, seconds
 		if endings = []string{"", ":00"}; date != "" && hour+minute == 0 {
 			texts = appendDateSpellings(append(texts, date), date)
 		}
+		if date == "" && minute == 0 {
+			texts = append(texts, time.Date(0, 1, 1, hour, 0, 0, 0, time.UTC).Format("3 PM"))
+		}
 	}
 	for _, ending := range endings {
 		for _, format := range []string{"%d:%d", "%d:%02d", "%02d:%02d"} {
@@ -241,6 +282,9 @@ func appendDaySpellings(texts []string, day, month int, year string) []string {
 		if year != "" {
 			shortYear := year[len(year)-2:]
 			endings = []string{separator + shortYear, separator + "20" + shortYear}
+			if shortYear[0] == '0' {
+				endings = append(endings, separator+shortYear[1:])
+			}
 		} else if separator == "." {
 			endings = append(endings, ".")
 		}

@@ -1,6 +1,7 @@
 package lookalike_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
 func expectOriginal(t *testing.T, changed, original string, isExpected bool) {
@@ -43,6 +45,8 @@ func TestConvertedReferenceHasItsOriginal(t *testing.T) {
 		"12E3": {"12000"}, "70e01": {"700"}, "(123)": {"-123"}, "12348": {"1234800%", "1234800.00%"},
 		"12:30": {"12:30:00", "12:30:00 PM"}, "1:2": {"01:02", "1:02:00 AM"}, "2027-01-10T09:30": {"2027-01-10 9:30:00"},
 		"2027-02": {"2027-02-01", "úno.27", "Şub-27"}, "MAR15": {"2027-03-15"}, "2027-03-15": {"2027-03-15 00:00:00", "2027-03-15 00:00:00.000", "2027-03-15T00:00:00.000Z", "46461", "15-MAR-27"},
+		"1-2-3": {"2003-01-02"}, "1 1/2": {"1.5", "1,50"}, "2 1/3": {"2.333333333"}, "77%": {"0.77"}, "112,5%": {"1,125"}, "5 PM": {"5:00 PM", "17:00:00"},
+		"20270110.001": {"20270110"}, "20270110.015": {"20270110.02", "20270110,02"}, "20270110.104": {"20270110.1"},
 		"12:31": {"0.521527778", "0,5215278"}, "2027-03-15 12:00": {"46461.5"}, "6-15": {"15 June", "June 15", "15-JUN", "15-JUN-27", "15 junio"},
 	} {
 		for _, changed := range changedForms {
@@ -116,6 +120,14 @@ func TestAnyWordsAroundAReferenceAreANote(t *testing.T) {
 	if !isRefused("geprüft INV-2", []string{"INV-2", "geprüft INV-1"}) {
 		t.Error("a counter in the original makes a note a series")
 	}
+}
+
+func TestRoundedDecimalNumberHasItsOriginal(t *testing.T) {
+	var violation error
+	if !isRefused("1234567.123", []string{"1234567.1234567"}) {
+		violation = errors.New("1234567.123 pays again after 1234567.1234567")
+	}
+	knownissue.ExpectFailure(t, "rounded-decimal-reference-pays-twice", violation)
 }
 
 func TestGeneratedSeriesIsNeverRefused(t *testing.T) {

@@ -75,6 +75,15 @@ func (r *entryRuns) addUse(query types.ReferenceQuery, use Use) {
 // Add adds one use.
 func (b *Builder) Add(query types.ReferenceQuery, use Use) { b.entries.addUse(query, use) }
 
+// AddPayeeKeys follows Add for the use of transfer. If that has settled and names its payee, its payee terms then find it too.
+func (b *Builder) AddPayeeKeys(transfer *types.Transfer, use Use) {
+	if terms := transfer.GetPayeeTerms(); terms != 0 && use.Status == types.StatusSettled {
+		for _, key := range listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: terms}) {
+			b.entries.unsorted = append(b.entries.unsorted, newEntry(key, use))
+		}
+	}
+}
+
 // AddResolution replaces the use of the action that posted a group under reference by the group's end.
 func (b *Builder) AddResolution(reference string, use Use) {
 	b.resolutions.addUse(types.ReferenceQuery{Reference: reference, Terms: types.ActionTerms}, use)

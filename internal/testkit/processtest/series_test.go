@@ -23,7 +23,7 @@ func TestNextReferenceOfASeriesIsNotRefused(t *testing.T) {
 		{"FEE", "FEE 10/01", "FEE 10/02"},
 	}
 	const maxLength, firmCount = 12, 4
-	for _, format := range []string{"INV-%d", "%d", "%06d", "rent %d", "2027-%02d", "2027-%02d-01", "2027-01-%02d", "7.%d1", "%d:30", "row-%d"} {
+	for _, format := range []string{"INV-%d", "%d", "%06d", "rent %d", "2027-%02d", "2027-%02d-01", "2027-01-%02d", "7.%d1", "%d:30", "row-%d", "20270110.%03d"} {
 		var references []string
 		for number := 1; number <= maxLength; number++ {
 			references = append(references, fmt.Sprintf(format, number))

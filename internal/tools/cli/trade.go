@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -125,6 +126,11 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string, reviewedIDs []action.
 			// A new reference is safe, because the trade id is what settles only once.
 			requests = append(requests, client.ActionRequest{Reference: "affirm-" + rand.Text(), Action: trade.NewAffirmation()})
 		}
+	}
+	if refusals, err := payment.CheckOriginalPosts(ctx, c, a.firm, requests); err != nil {
+		return newNotSubmittedError(err)
+	} else if len(refusals) > 0 {
+		return newUsageError(fmt.Errorf("nothing was sent: %w", refusals[slices.Min(slices.Collect(maps.Keys(refusals)))]))
 	}
 	if a.isDryRun {
 		fmt.Fprintf(a.command.OutOrStdout(), "Trades to affirm: %d. Nothing was sent.\n", len(requests))

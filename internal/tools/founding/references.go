@@ -173,7 +173,9 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 	}
 	for index, outcome := range results.GetOutcomes() {
 		if status, isExported := c.getExportedStatus(outcome); isExported {
-			c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), newUse(index, status))
+			use := newUse(index, status)
+			c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), use)
+			c.builders[outcome.Firm].AddPayeeKeys(&outcome.Transfer, use)
 		}
 	}
 	for index, row := range results.GetPendingRows() {

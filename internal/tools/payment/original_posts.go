@@ -220,8 +220,13 @@ func (p *postCheck) selectUsedOriginals(ctx context.Context, originals []postOri
 }
 
 // findOnPredecessor sets the result of original if each leg of its post has settled under it on an earlier chain.
+// A reference file has no legs under a trade id, so any trade that has settled under one counts.
 func (p *postCheck) findOnPredecessor(original *postOriginal) bool {
-	for _, row := range p.posts[original.index].rows {
+	rows := p.posts[original.index].rows
+	if original.name.prefix != "" {
+		rows = []action.GroupRow{{}} // That has the terms of an action.
+	}
+	for _, row := range rows {
 		transfer := types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Reference: original.name.prefix + original.text}
 		earlier := p.client.FindPredecessorPayment(p.firm, &transfer, false)
 		if earlier == nil {
@@ -243,7 +248,11 @@ func (p *postCheck) compareLegs(ctx context.Context, originals []postOriginal, r
 				if isSame {
 					mutex.Lock()
 					defer mutex.Unlock()
-					refusals[original.index] = newOriginalError(original.name.kind, original.name.text, original.text, "which has the same legs", &original.earlier, original.chain,
+					terms := "which has the same legs"
+					if original.chain != "" && original.name.prefix != "" {
+						terms = "whose legs cannot be compared here"
+					}
+					refusals[original.index] = newOriginalError(original.name.kind, original.name.text, original.text, terms, &original.earlier, original.chain,
 						"give it one that does not contain or resemble that one")
 				}
 				return err

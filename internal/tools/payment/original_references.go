@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -99,7 +100,7 @@ func (s suspectRow) newRefusal(earlier *client.Result) error {
 	terms, remedy := "which has the same accounts and amount", "give it a reference that does not contain or resemble that one"
 	if s.predecessorPayment == nil {
 		original, remedy = earlier.GetOutcome().GetReference(), "add the earlier row unchanged to this file, where it pays nothing again, or "+remedy
-	} else if original, chain = s.predecessorPayment.Reference, earlierChainText; !s.predecessorPayment.HasSameTerms {
+	} else if original, chain = cmp.Or(s.predecessorPayment.Reference, "a lookalike of "+s.original), earlierChainText; !s.predecessorPayment.HasSameTerms {
 		terms, remedy = "which may have paid the same amount to an earlier default account", "state its credit_account, or "+remedy
 	}
 	return newOriginalError("reference", s.row.Reference, original, terms, earlier, chain, remedy)
