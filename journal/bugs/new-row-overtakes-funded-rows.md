@@ -9,8 +9,7 @@
 **Fix.** From protocol 5 on, such a row waits if it would take funds from instructions that are queued at one of its debit accounts and fit it.
 The first version made it wait behind any that fitted, which [kept funded rows in the queue](funded-rows-stay-queued-and-expire.md). The closing step then settles them by age, often in the same block.
 
-**Other attempts and limits.** A row without `wait`, or with `reserve`, still takes what is available. An instruction with several debit accounts is queued at one that was short, and holds back rows only there.
-Holding them back at all of its accounts would let a counterparty's unfunded trade force every row of a firm through the queue.
+**Other attempts and limits.** A row without `wait`, or with `reserve`, still takes what is available. An instruction with several debit accounts at first [held back rows at only one](new-row-overtakes-funded-group.md).
 
 **Cost.** One index lookup for a row with `wait` on an account with a queue. Behind a funded backlog, such rows share its budget of 8,192 legs a block.
 

@@ -245,6 +245,27 @@ func TestNewWaitingRowSettlesAtOnceIfTheOlderRowsKeepTheirFunds(t *testing.T) {
 		c.signFunding(0), c.signWaitingRow("first", 30), c.signWaitingRow("second", 20), c.signWaitingRow("third", 1))
 }
 
+// The group is queued at its first debit account. Its second one has no queue.
+func TestNewWaitingRowLeavesTheFundsToAnOlderGroupAtEachOfItsAccounts(t *testing.T) {
+	for _, firm := range []types.FirmID{0, 1} {
+		runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
+			c.expectOutcomes("a:waiting b:waiting", c.signGroup(newWaitingRow(0, 2, 150, "a"), newWaitingRow(1, 2, 150, "b")))
+			c.expectOutcomes(selectExpected("0:settled 1:settled new:settled", "0:settled 1:settled new:waiting | a:settled b:settled"),
+				c.signRows(newPlainRow(3, 0, 50, "0"), newPlainRow(3, 1, 50, "1")), c.signRows(newWaitingRow(firm, 3, 1, "new")))
+		})
+	}
+}
+
+func TestGroupThatIsShortElsewhereHoldsBackNoRowUnlessThereAreMany(t *testing.T) {
+	for groupCount, expected := range map[int]string{1: "new:settled", 16: "new:settled", 17: "new:waiting | new:settled"} {
+		c := newFundedChain(t, types.Protocol5, 100)
+		for range groupCount {
+			c.commit(c.signGroup(newWaitingRow(0, 2, 100, c.newReference()), newWaitingRow(1, 2, 150, c.newReference())))
+		}
+		c.expectOutcomes(expected, c.signWaitingRow("new", 1))
+	}
+}
+
 func TestQueuedRowThatExceedsTheDailyThresholdAwaitsAnApproval(t *testing.T) {
 	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
 		const keyNumber = 100

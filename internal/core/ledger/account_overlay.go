@@ -113,6 +113,16 @@ func (o *accountOverlay) resolveAccount(id types.AccountID) *overlayAccount {
 	return account
 }
 
+// peekAccount returns the record of an existing account, which must not be modified. It takes no slot, so pointers to accounts stay valid.
+func (o *accountOverlay) peekAccount(id types.AccountID) *accountRecord {
+	if account := o.findSlot(id); account.state != overlayEmpty {
+		return &account.accountRecord
+	}
+	var indexes [1]int32
+	o.base.findIndexes(indexes[:], []types.AccountID{id})
+	return &o.base.records[indexes[0]]
+}
+
 // getAccount returns the modifiable copy of the account with id, open or closed, or nil.
 func (o *accountOverlay) getAccount(id types.AccountID) *accountRecord {
 	account := o.resolveAccount(id)

@@ -160,7 +160,7 @@ func (c *closingStep) releaseInstructions() {
 	}
 	for _, instruction := range r.deferred {
 		set.updateQueueEntry(instruction, 1, false)
-		set.uncheckedAccounts = append(set.uncheckedAccounts, instruction.Legs[instruction.queue.leg].Debit)
+		set.uncheckedAccounts = append(set.uncheckedAccounts, instruction.getQueueAccount())
 	}
 }
 

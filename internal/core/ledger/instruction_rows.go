@@ -140,11 +140,12 @@ func (e *Execution) overtakesFundedInstruction() bool {
 			return false
 		}
 		account := &e.accounts.resolveAccount(debit.account).accountRecord
-		if !account.mayHaveQueue {
-			return false
-		}
 		available := uint64(e.getAvailable(account))
-		return e.instructions.sumNeeds(account, available).add(debit.need).clamp() > available
+		sum := e.sumOtherNeeds(account.id, available).add(debit.need)
+		if account.mayHaveQueue {
+			sum = sum.add(e.instructions.sumNeeds(account, available))
+		}
+		return sum.clamp() > available
 	})
 }
 

@@ -43,6 +43,7 @@ type InstructionSet struct {
 	// has endedNeeds, those of endedRows, until the next edit.
 	needs      queuedNeeds
 	endedNeeds []indexKey
+	otherNeeds otherNeeds
 	// unapproved has each instruction that isReviewable, under each firm that has approved it.
 	unapproved orderedIndex
 	// lookups has a hash for each reference, for the id, and for what another post is compared with.
@@ -172,6 +173,7 @@ func (s *InstructionSet) seal() *InstructionSet {
 		s.editor = nil
 		s.table.getRoot()
 		s.needs.cacheSums()
+		s.otherNeeds.sums.cacheSums()
 	}
 	return s
 }
@@ -250,6 +252,7 @@ func (s *InstructionSet) updateIndexes(instruction *Instruction, sign int, isLaz
 	}
 	if firm.openLegCount += sign * len(instruction.Legs); instruction.queue.isQueued {
 		s.updateQueueEntry(instruction, sign, isLazy)
+		s.updateOtherNeeds(instruction, sign)
 	}
 	if instruction.isReviewable() {
 		for index, signer := range instruction.Approvals {

@@ -6,6 +6,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// getQueueAccount returns the account at which the instruction is queued.
+func (i *Instruction) getQueueAccount() types.AccountID { return i.Legs[i.queue.leg].Debit }
+
 // getQueueEntry returns the index that has the queued instruction, and its key there.
 func (s *InstructionSet) getQueueEntry(instruction *Instruction) (*orderedIndex, indexKey) {
 	leg := &instruction.Legs[instruction.queue.leg]
@@ -92,6 +95,8 @@ func (s *InstructionSet) moveInQueues(instruction *Instruction, position queuePo
 	moved.queue = position
 	s.updateQueueEntry(instruction, -1, false)
 	s.updateQueueEntry(moved, 1, false)
+	s.updateOtherNeed(moved.sequence, instruction.getQueueAccount(), instruction.queue.need, 1)
+	s.updateOtherNeed(moved.sequence, moved.getQueueAccount(), position.need, -1)
 	s.table.setInstruction(s.editor, moved.sequence, moved)
 }
 

@@ -67,7 +67,7 @@ func (c *closingStep) reviewInstructions() {
 func (c *closingStep) queueReviewed(instruction *Instruction) {
 	queued := instruction.clone()
 	c.replaceInstruction(instruction, queued)
-	c.instructions.uncheckedAccounts = append(c.instructions.uncheckedAccounts, queued.Legs[queued.queue.leg].Debit)
+	c.instructions.uncheckedAccounts = append(c.instructions.uncheckedAccounts, queued.getQueueAccount())
 }
 
 func (d *Directory) appendReviewSequences(buffer []byte) []byte {

@@ -73,7 +73,7 @@ func getNeed(legs []leg, a *account) *big.Int {
 }
 
 // isBehindOlderInstruction reports whether the funded rows of next wait, because an account lacks the funds for them and for the older
-// instructions that fit it. The model does not know at which account one with several is queued. If that matters, the block answers.
+// instructions that fit it. One that is short at another account may count or not, by where it is queued. If that matters, the block answers.
 func (c *Chain) isBehindOlderInstruction(next *instruction) bool {
 	if !c.isProtocol5 || slices.ContainsFunc(next.legs, asksForReservation) {
 		return false
@@ -85,7 +85,7 @@ func (c *Chain) isBehindOlderInstruction(next *instruction) bool {
 		}
 		for _, older := range c.open {
 			if need := getNeed(older.legs, l.debit); older.isAuthorized && need.Sign() > 0 && need.Cmp(available) <= 0 {
-				if maxSum.Add(maxSum, need); len(older.legs) == 1 {
+				if maxSum.Add(maxSum, need); findShortLeg(older.legs) < 0 {
 					minSum.Add(minSum, need)
 				}
 			}
