@@ -6,12 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -76,7 +77,7 @@ func TestRingSettlesInOneBlockIfEveryMemberHasAnUnfundableRow(t *testing.T) {
 	})
 }
 
-// With cursors in lockstep, the two rows would never be candidates in the same block.
+// With cursors in lockstep, the two rows would never be candidates in the same block. Protocol 5 follows their credits instead.
 func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) {
 	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
 		const shareLength, maxBlockCount = 2048, 100
@@ -85,8 +86,12 @@ func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) 
 		signUnfundable := func(firm types.FirmID, count int) []*types.Batch {
 			return c.signManyRows(count, func(reference string) types.Transfer { return newWaitingRow(firm, 2, 1000, reference) })
 		}
-		c.commit(slices.Concat([]*types.Batch{c.signRows(newWaitingRow(0, 1, 5, "a"))}, signUnfundable(0, 3*shareLength-1),
+		first := c.commit(slices.Concat([]*types.Batch{c.signRows(newWaitingRow(0, 1, 5, "a"))}, signUnfundable(0, 3*shareLength-1),
 			signUnfundable(1, 3*shareLength/2), []*types.Batch{c.signRows(newWaitingRow(1, 0, 5, "b"))}, signUnfundable(1, 3*shareLength/2-1))...)
+		if isSettled := strings.HasSuffix(describeOutcomes(first), "| a:settled b:settled"); isSettled || protocol >= types.Protocol5 {
+			requireEqual(t, "settled in the first block", isSettled, protocol >= types.Protocol5)
+			return
+		}
 		restored := restoreSnapshot(t, c.Fixture, c.state)
 		for range maxBlockCount {
 			result := c.commit()
@@ -100,31 +105,83 @@ func TestCursorsBringTogetherTwoRowsInLongQueuesAlsoAfterARestart(t *testing.T) 
 	})
 }
 
-func TestTwoRowsInsideLongQueuesOffsetEachOtherWithinTenBlocks(t *testing.T) {
-	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
-		const queueLength, blockCount = 16_384, 10
-		c := newFundedChain(t, protocol, 0)
+// Each member of the ring has one row of 5 to the next, among 16,384. The others never settle: firm 4 has a queue, and firm 5 has none.
+func TestRingInsideLongQueuesSettlesWithinTenBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const queueLength, blockCount = 16_384, 10
+	for _, test := range []struct {
+		memberCount, otherPayee types.FirmID
+		otherAmount             types.Amount
+	}{{2, 5, 1000}, {2, 5, 1}, {2, 4, 1000}, {4, 4, 1}} {
+		c := newSettlementChain(t, types.Protocol5, 6, func(types.AccountID) types.Amount { return 0 })
 		c.isUnchecked = true
-		signQueue := func(firm types.FirmID, index int) []*types.Batch {
-			next := -1
-			return c.signManyRows(queueLength, func(reference string) types.Transfer {
-				if next++; next == index {
-					return newWaitingRow(firm, 1-firm, 5, reference)
+		batches := []*types.Batch{c.signRows(newWaitingRow(4, 5, types.MaxAmount, "unfundable"))}
+		for firm := range test.memberCount {
+			index := -1
+			batches = append(batches, c.signManyRows(queueLength, func(reference string) types.Transfer {
+				if index++; index == queueLength*(2*int(firm)+1)/(2*int(test.memberCount)) {
+					return newWaitingRow(firm, (firm+1)%test.memberCount, 5, reference)
 				}
-				return newWaitingRow(firm, 2, 1000, reference)
-			})
+				return newWaitingRow(firm, test.otherPayee, test.otherAmount, reference)
+			})...)
 		}
-		counts := countStatuses(map[types.Status]int{}, c.commit(slices.Concat(signQueue(0, queueLength/4), signQueue(1, queueLength*3/4))...), types.TransferOutcome)
-		requireEqual(t, "waiting rows", counts[types.StatusWaiting], 2*queueLength)
-		for range blockCount {
-			countStatuses(counts, c.commit(), types.TransferOutcome)
+		restored := restoreSnapshot(t, c.Fixture, c.state)
+		counts := map[types.Status]int{}
+		for block := 0; block <= blockCount && counts[types.StatusSettled] == 0; block, batches = block+1, nil {
+			result := c.commit(batches...)
+			requireEqual(t, "context of another node", chaintest.CommitBlock(restored, result.Block).NextView.Context, result.NextView.Context)
+			countStatuses(counts, result, types.TransferOutcome)
 		}
-		var violation error
-		if counts[types.StatusSettled] != 2 {
-			violation = fmt.Errorf("%d rows have settled in %d blocks, expected 2", counts[types.StatusSettled], blockCount)
+		requireEqual(t, fmt.Sprintf("settled rows of %+v", test), counts[types.StatusSettled], int(test.memberCount))
+	}
+}
+
+// One direction has many rows, so only the cursor reaches the row that fits. The other direction needs no chance.
+func TestRowOffsetsOneOfManyBetweenTheSameAccounts(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const queueLength, blockCount = 16_384, 2 * 16_384 / 2048
+	c := newFundedChain(t, types.Protocol5, 0)
+	c.isUnchecked = true
+	signQueue := func(firm, otherPayee types.FirmID, rowIndex int) []*types.Batch {
+		index := -1
+		return c.signManyRows(queueLength, func(reference string) types.Transfer {
+			if index++; index == rowIndex {
+				return newWaitingRow(firm, 1-firm, 5, reference)
+			}
+			return newWaitingRow(firm, otherPayee, 1000, reference)
+		})
+	}
+	counts := countStatuses(map[types.Status]int{}, c.commit(slices.Concat(signQueue(0, 1, queueLength/4), signQueue(1, 2, queueLength*3/4))...), types.TransferOutcome)
+	restored := restoreSnapshot(t, c.Fixture, c.state)
+	for range blockCount {
+		result := c.commit()
+		requireEqual(t, "context after a snapshot", chaintest.CommitBlock(restored, result.Block).NextView.Context, result.NextView.Context)
+		countStatuses(counts, result, types.TransferOutcome)
+	}
+	requireEqual(t, "settled rows", counts[types.StatusSettled], 2)
+}
+
+// BenchmarkOffsettingCascade times the worst known case of offsetting. Each of 8 hubs keeps its many small debits, and drops one large
+// debit at a time, because the payee that loses it drops its row back to the hub. The first payee returns only half.
+func BenchmarkOffsettingCascade(b *testing.B) {
+	const hubCount, payeeCount, rowCount, largeAmount = 8, emptyAccountCount, 2048, 1 << 20
+	l := newQueueLoad(b)
+	debits := l.drawBatches(hubCount, rowCount, waitFields, func(hub, index int) (_, _ types.AccountID, _ types.Amount) {
+		if index < payeeCount {
+			return l.getEmptyAccount(hub, 0), l.getEmptyAccount(hubCount+hub, index), largeAmount
 		}
-		knownissue.ExpectFailure(t, "offsetting-misses-rows-in-long-queues", violation)
+		return l.getEmptyAccount(hub, 0), l.drawFundedAccount(hub), 1
 	})
+	returns := l.drawBatches(2*hubCount, payeeCount, waitFields, func(firm, index int) (_, _ types.AccountID, _ types.Amount) {
+		return l.getEmptyAccount(firm, index), l.getEmptyAccount(firm%hubCount, 0), min(types.Amount(index+1)*largeAmount/2, largeAmount)
+	})
+	chaintest.CommitBlock(l.state, l.newUnsignedBlock(append(debits, returns[len(returns)/2:]...)))
+	for b.Loop() {
+		if count := chaintest.CommitBlock(l.state, l.newUnsignedBlock(nil)).Results.GetOutcomeCount(); count > 0 {
+			b.Fatalf("%d rows have ended, expected none", count)
+		}
+	}
+	requireEqual(b, "open instructions", len(l.listReports(ledger.InstructionQuery{})), hubCount*(rowCount+payeeCount))
 }
 
 // The three debits sum to 2^64, which is 0 in 64 bits.

@@ -48,9 +48,11 @@ type InstructionSet struct {
 	unapproved orderedIndex
 	// lookups has a hash for each reference, for the id, and for what another post is compared with.
 	lookups orderedIndex
+	// credits has each queued instruction but the cycles, under the getCreditKey of each leg.
+	credits orderedIndex
 	// reservations has the reserved amount of each account that has one.
 	reservations orderedIndex
-	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups and parties remain. The next edit
+	// endedRows holds the rows and groups that a closing step has ended, whose entries in lookups, parties and credits remain. The next edit
 	// removes those, usually while its block is still being streamed.
 	endedRows []*Instruction
 	// uncheckedAccounts includes every account at which a queued instruction has its need. It is never modified in place.
@@ -229,13 +231,16 @@ func (s *InstructionSet) updateEntry(index *orderedIndex, key indexKey, value ui
 	}
 }
 
-// updateSearchIndexes is updateIndexes for lookups and parties.
+// updateSearchIndexes is updateIndexes for lookups, parties and credits.
 func (s *InstructionSet) updateSearchIndexes(instruction *Instruction, sign int) {
 	for _, hash := range instruction.appendLookupHashes(make([]uint64, 0, 8)) {
 		s.updateEntry(&s.lookups, indexKey{hash, instruction.sequence}, 0, sign)
 	}
 	for _, party := range instruction.appendParties(make([]types.FirmID, 0, 8)) {
 		s.updateEntry(&s.parties, getFirmKey(party, 0, instruction.sequence), 0, sign)
+	}
+	if instruction.queue.isQueued && instruction.Kind != CycleInstruction {
+		s.updateCredits(instruction, sign)
 	}
 }
 

@@ -21,7 +21,8 @@ type offsetting struct {
 	candidates []offsetCandidate
 	effects    []offsetEffect
 	// unapproved has the instructions that are no candidates, because each is above a threshold by itself.
-	unapproved []*Instruction
+	unapproved    []*Instruction
+	partialQueues map[types.FirmID]*partialQueue
 	// positions has each account that a candidate needs funds of, in the order of the first such candidate.
 	positions       []offsetPosition
 	positionIndexes map[types.AccountID]int32
@@ -33,7 +34,9 @@ type offsetting struct {
 	ids     []types.AccountID
 }
 
-var idleOffsettings = sync.Pool{New: func() any { return &offsetting{positionIndexes: map[types.AccountID]int32{}} }}
+var idleOffsettings = sync.Pool{New: func() any {
+	return &offsetting{positionIndexes: map[types.AccountID]int32{}, partialQueues: map[types.FirmID]*partialQueue{}}
+}}
 
 type offsetCandidate struct {
 	instruction *Instruction
@@ -74,6 +77,7 @@ func (c *closingStep) offsetInstructions() {
 	for firm := range getIndexedFirms(&c.instructions.queues) {
 		o.addFirmCandidates(firm)
 	}
+	o.addCreditCandidates()
 	for _, instruction := range o.unapproved {
 		o.accounts.reserveAccounts(2 * len(instruction.Legs))
 		o.returnToUnapproved(instruction)
@@ -92,6 +96,7 @@ func (c *closingStep) offsetInstructions() {
 func (o *offsetting) release() {
 	clear(o.candidates)
 	clear(o.positionIndexes)
+	clear(o.partialQueues)
 	o.unapproved = nil
 	o.closingStep, o.candidates, o.effects, o.positions, o.ids = nil, o.candidates[:0], o.effects[:0], o.positions[:0], o.ids[:0]
 	idleOffsettings.Put(o)
@@ -123,21 +128,27 @@ func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 		}
 		prefetchInstructions(instructions[:len(entries)])
 		for _, instruction := range instructions[:len(entries)] {
-			switch {
-			case legCount >= maxLegCount:
+			if legCount >= maxLegCount {
 				state.offsetCursor = o.entries[1+o.drawNumber(firm)%uint64(entryCount)].key
+				o.partialQueues[firm] = &partialQueue{o.entries[0].key, o.entries[entryCount].key, maxLegCount / creditShareDivisor}
 				return
-			case instruction.Kind == CycleInstruction || instruction.GetEffectiveDeadline() <= o.horizon: // A cycle is net already, and can exceed a firm's share.
-				legCount++
-			case o.needsSecondKey(instruction):
-				legCount, o.unapproved = legCount+len(instruction.Legs), append(o.unapproved, instruction)
-			default:
-				legCount += len(instruction.Legs)
-				o.addCandidate(instruction)
 			}
-			entryCount++
+			legCount, entryCount = legCount+o.examineInstruction(instruction), entryCount+1
 		}
 	}
+}
+
+// examineInstruction makes the queued instruction a candidate if it can be one, and returns the number of legs that this costs.
+func (o *offsetting) examineInstruction(instruction *Instruction) int {
+	switch {
+	case instruction.Kind == CycleInstruction || instruction.GetEffectiveDeadline() <= o.horizon: // A cycle is net already, and can exceed a firm's share.
+		return 1
+	case o.needsSecondKey(instruction):
+		o.unapproved = append(o.unapproved, instruction)
+	default:
+		o.addCandidate(instruction)
+	}
+	return len(instruction.Legs)
 }
 
 // needsSecondKey reports whether the queued instruction returns to the unapproved ones. As a candidate it could displace authorized ones.
