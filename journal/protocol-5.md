@@ -94,5 +94,5 @@ The slices cost 2 to 4% more at most. The finish varied more between runs than b
 
 - Not measured: the upgrade with 200 validators, and a replay of blocks that are full of evidence, which now verifies it.
 - CI has no real power loss, because that form of the check needs root. `TestOpenInstructionsCrossTheUpgradeToProtocol5UnderRandomFaults` simulates them, without 0.5.0 or an archive.
-- A key that is restored before the stop through release 0.5.0 [revives its approvals](bugs/restored-key-revives-approvals.md), and the state does not show it.
+- A key that is restored before the stop through a node of 0.5.0 [revives its approvals](bugs/restored-key-revives-approvals.md), and the state does not show it.
 - The rules in the second table that say "Yes". Rules may be added to protocol 5 until it is released; each needs its branch in the ledger model.

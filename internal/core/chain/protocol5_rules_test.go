@@ -82,19 +82,19 @@ func TestRestoredKeyRevivesNoApproval(t *testing.T) {
 	})
 }
 
-// newChainWithRevokedKey returns a chain on which a key has queued a row, and was then revoked. restore gives the key its role again.
-func newChainWithRevokedKey(t *testing.T, protocol types.ProtocolVersion) (c *settlementChain, restore *action.SetKeys) {
+// newChainWithChangedKey returns a chain on which a key has queued a row, and has then got roles. restore gives the key its first role again.
+func newChainWithChangedKey(t *testing.T, protocol types.ProtocolVersion, roles types.Roles) (c *settlementChain, restore *action.SetKeys) {
 	c, signer := newChainOfProtocol(t, protocol), chaintest.Signer{KeyNumber: 100}
 	restore = &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, types.RoleSubmit)}}
 	c.commit(c.signAction(getSigner(0), restore))
 	c.expectOutcomes("row:waiting", c.SignBody(c.newBody(types.TransferBatch, []types.Transfer{newWaitingRow(0, 1, 150, "row")}), signer))
-	c.commit(c.signAction(getSigner(0), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, 0)}}))
+	c.commit(c.signAction(getSigner(0), &action.SetKeys{Keys: []types.FirmKey{newFirmKey(signer.KeyNumber, roles)}}))
 	return c, restore
 }
 
 func TestPreviewNamesTheInstructionThatARestoredKeyWouldRevive(t *testing.T) {
 	runInEachProtocol(t, func(t *testing.T, protocol types.ProtocolVersion) {
-		c, restore := newChainWithRevokedKey(t, protocol)
+		c, restore := newChainWithChangedKey(t, protocol, 0)
 		isRevived := func(change *action.SetKeys) bool {
 			batch := c.signAction(getSigner(0), change)
 			preview, _ := c.state.PreviewAction(batch.Signers[0], "", batch.Action)
@@ -108,16 +108,17 @@ func TestPreviewNamesTheInstructionThatARestoredKeyWouldRevive(t *testing.T) {
 }
 
 func TestKeyThatIsRestoredBeforeTheUpgradeRevivesNoApproval(t *testing.T) {
-	c, restore := newChainWithRevokedKey(t, types.Protocol4)
-	revoked, _ := c.state.GetDirectory()
-	c.commit(c.signAction(getSigner(0), restore))
-	restored, _ := c.state.GetDirectory()
-	// No rule can tell this directory from one whose key was never revoked.
-	untouched := newChainOfProtocol(t, types.Protocol4)
-	untouched.commit(untouched.signAction(getSigner(0), restore))
-	expected, _ := untouched.state.GetDirectory()
-	requireEqual(t, "equal directories", slices.Equal(restored.AppendTo(nil), expected.AppendTo(nil)) &&
-		!slices.Equal(revoked.AppendTo(nil), expected.AppendTo(nil)), true)
+	c, restore := newChainWithChangedKey(t, types.Protocol4, 0)
+	// On the other chain, both changes leave the key its role. After a reference window, no rule can tell the two ledgers apart.
+	unrevoked, _ := newChainWithChangedKey(t, types.Protocol4, types.RoleSubmit)
+	requireEqual(t, "equal ledgers during the revocation", c.state.GetLedgerRoots() == unrevoked.state.GetLedgerRoots(), false)
+	for _, compared := range []*settlementChain{c, unrevoked} {
+		compared.commit(compared.signAction(getSigner(0), restore))
+		for range compared.state.GetView().Parameters.ReferenceWindow + 1 {
+			compared.commit()
+		}
+	}
+	requireEqual(t, "ledger roots", c.state.GetLedgerRoots(), unrevoked.state.GetLedgerRoots())
 	c.UpgradeToProtocol5(c.state)
 	var violation error
 	if outcomes := describeOutcomes(c.commit(c.signFunding(0))); outcomes != "funds:settled | row:revoked" {

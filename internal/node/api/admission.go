@@ -158,6 +158,9 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	if err := c.getReferenceError(ctx, batch); err != nil {
 		return err
 	}
+	if err := c.checkKeyGrants(batch.Batch); err != nil {
+		return err
+	}
 	if c.requiresLocalCheck {
 		if slices.ContainsFunc(batch.ListRowFirms(), func(firm types.FirmID) bool { return !slices.Contains(batch.check.locallyCheckedFirms, firm) }) {
 			return newError(codeNodeBehind, "requires_local_check is set, but this node's index does not cover every firm of the batch up to height %d", batch.CheckedHeight)
