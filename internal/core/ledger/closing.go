@@ -40,6 +40,8 @@ type closingStep struct {
 	blockTime, horizon types.Time
 	// firmShare is legBudget.share.
 	firmShare int
+	// releaseBudget is what releaseInstructions has left, or nil if nothing is queued.
+	releaseBudget *legBudget
 }
 
 func (c *closingStep) newBudget() *legBudget {
@@ -56,7 +58,7 @@ func (e *Execution) closeBlock(blockTime types.Time) {
 	for index := range e.instructions.firms {
 		ownerCount += toInteger(e.instructions.firms[index].openLegCount > 0)
 	}
-	step := closingStep{e, blockTime, GetHorizon(e.view, blockTime), min(max(blockLegBudget/max(ownerCount, 1), minFirmLegBudget), maxFirmLegBudget)}
+	step := closingStep{e, blockTime, GetHorizon(e.view, blockTime), min(max(blockLegBudget/max(ownerCount, 1), minFirmLegBudget), maxFirmLegBudget), nil}
 	step.expireInstructions()
 	step.releaseInstructions()
 	step.offsetInstructions()
@@ -139,6 +141,7 @@ func (c *closingStep) releaseInstructions() {
 		return
 	}
 	r := &release{closingStep: c, headSequences: map[types.AccountID]uint64{}, budget: c.newBudget()}
+	c.releaseBudget = r.budget
 	for index := range c.accounts.slots {
 		if account := &c.accounts.slots[index]; account.mayHaveQueue && account.state == overlayModified {
 			unchecked = append(unchecked, account.id)

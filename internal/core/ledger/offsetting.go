@@ -14,6 +14,10 @@ import (
 // maxFirmCandidateLegs bounds a firm's share of the candidates. The cost of dropSmallest can grow with its square.
 const maxFirmCandidateLegs = 2048
 
+// backlogShareDivisor reduces the share of a firm if the release has used up both its budget and the block's. Its candidates are
+// then mostly funded, and would only add to the work of a full block.
+const backlogShareDivisor = 4
+
 // offsetting selects a set of queued instructions whose joint net effect fits. It starts from all candidates, and drops debits of
 // short accounts until none is left. journal/offsetting.md compares the rules for what to drop.
 type offsetting struct {
@@ -106,6 +110,10 @@ func (o *offsetting) release() {
 // pseudorandom part of the share. With equal steps, two rows in two long queues might never be candidates in the same block.
 func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 	state, maxLegCount := o.instructions.editFirm(firm), min(o.firmShare, maxFirmCandidateLegs)
+	creditLegCount := maxLegCount / creditShareDivisor
+	if o.view.Protocol >= types.Protocol5 && !o.releaseBudget.canStart(firm) && o.releaseBudget.totalCount >= blockLegBudget {
+		maxLegCount, creditLegCount = maxLegCount/backlogShareDivisor, 0
+	}
 	o.entries = o.entries[:0]
 	start, cursor := getFirmKey(firm, 0, 0), state.offsetCursor
 	if cursor.isLess(start) {
@@ -130,7 +138,7 @@ func (o *offsetting) addFirmCandidates(firm types.FirmID) {
 		for _, instruction := range instructions[:len(entries)] {
 			if legCount >= maxLegCount {
 				state.offsetCursor = o.entries[1+o.drawNumber(firm)%uint64(entryCount)].key
-				o.partialQueues[firm] = &partialQueue{o.entries[0].key, o.entries[entryCount].key, maxLegCount / creditShareDivisor}
+				o.partialQueues[firm] = &partialQueue{o.entries[0].key, o.entries[entryCount].key, creditLegCount}
 				return
 			}
 			legCount, entryCount = legCount+o.examineInstruction(instruction), entryCount+1

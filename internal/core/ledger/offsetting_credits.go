@@ -62,10 +62,13 @@ type creditSearch struct {
 // addCreditCandidates takes one instruction from each payer of each position in turn, so that a long list hides no short one.
 // The positions that those add come first, which completes a ring.
 func (o *offsetting) addCreditCandidates() {
-	if o.view.Protocol < types.Protocol5 || len(o.partialQueues) == 0 {
+	if o.view.Protocol < types.Protocol5 {
 		return
 	}
-	search := creditSearch{offsetting: o, isTaken: map[uint64]bool{}, payerCount: len(o.partialQueues)}
+	search := creditSearch{offsetting: o, isTaken: map[uint64]bool{}}
+	for firm := range o.partialQueues {
+		search.payerCount += toInteger(search.hasBudget(firm))
+	}
 	for positionIndex := 0; search.isActive() && (positionIndex < len(o.ids) || len(search.nextKeys) > 0); {
 		if positionIndex < len(o.ids) {
 			search.visitPayers(o.ids[positionIndex])

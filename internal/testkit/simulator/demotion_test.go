@@ -267,3 +267,23 @@ func TestHonestProposerKeepsItsTurnsAfterLateBlocksFromTheFuture(t *testing.T) {
 		s.runFor(2 * time.Second)
 	})
 }
+
+// A restart loses the proposer's slices, and the offers that it has received.
+func TestProposerThatRestartsBeforeOrInItsRoundKeepsItsTurns(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for delay := time.Duration(0); delay < 2200*time.Millisecond; delay += 200 * time.Millisecond {
+		runScriptWithSeed(t, 0, func(config *clusterConfig) { config.diskAuditRate = 0 }, func(s *script) {
+			proposer := s.findNextProposer(s.view)
+			entry := s.listOtherNodes(proposer)[0]
+			for index := range 60 {
+				s.Schedule(time.Duration(index)*50*time.Millisecond, func() { _ = entry.replica.Mempool.SubmitBundle(s.workload.newBatch(entry.getTip())) })
+			}
+			s.runFor(delay)
+			proposer.kill()
+			s.runFor(20 * time.Millisecond)
+			proposer.start()
+			s.enterHeight(s.height + 6)
+			s.requireCondition(len(s.view.Penalties) == 0, "penalties are %v after a restart %v into the previous height", s.view.Penalties, delay)
+		})
+	}
+}
