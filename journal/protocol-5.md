@@ -16,6 +16,7 @@ and nothing outside execution keeps a quorum from convicting an honest validator
 | [A raised threshold leaves a row unapproved](bugs/raised-threshold-leaves-row-unapproved.md) | The closing step examines such rows again |
 | [Trade ids with strokes never match](bugs/stroke-lookalike-trade-never-matches.md) | Sides match by either folded form |
 | [A new row overtakes funded rows](bugs/new-row-overtakes-funded-rows.md) | It joins the queue, [if they need its funds](bugs/funded-rows-stay-queued-and-expire.md) |
+| [Offsetting misses rows in long queues](bugs/offsetting-misses-rows-in-long-queues.md) | It follows credits |
 | [A queued row fails above its threshold](bugs/queued-row-fails-instead-of-awaiting-approval.md) | It awaits a second key |
 | [A previewed cancellation reveals trades](bugs/cancel-preview-reveals-trades.md) | `not_found` for a firm that is no party |
 | [A house's cycles use a member's share](bugs/house-cycles-use-member-share.md) | A cycle is queued under its house |
@@ -25,7 +26,6 @@ These other open bugs were examined for a need of a rule. Protocol 5 can still t
 
 | Bug | Needs a rule? |
 |---|---|
-| Offsetting misses rows in long queues; its worst case and the funding of full queues exceed the interval | Yes: candidates and budgets of the closing step are replicated |
 | A retired set that backdates a field is never convicted | Only if no pair in the proof is admissible today; otherwise the node chooses another pair |
 | Adjacent commits name nobody | No: `parent` is a member of a proof file |
 | A backdated block uses an expired mandate | No: a rule for prevotes, like that for deadlines |

@@ -20,7 +20,8 @@ messages a validator and round. That case takes 4.8 s (`TestCommitsResumeWithinF
 6 hung proposers of 19, 11 of 34 and 16 of 49 all take 3.2 s, instead of 4.2, 4.8 and 6.0 s.
 
 **Still open:** `slow-resume-after-outage`, in `TestCommitsResumeWithinFiveSecondsWithALoneValidator`. A validator that is a quorum by itself waits 6 s, because one restored backup is then enough for a fork.
-An intact signer mark could shorten that, but a restored machine image rolls back the mark too, so the wait stays.
+An intact signer mark could shorten that, but a restored machine image rolls back the mark too, so the wait stays. A wait of 4.5 s was tried: commits resumed after 4.5 s, and both tests of a restored
+lone validator whose peers are 5 s late failed, with a second proposal for a height that it had passed. Until a peer arrives, the two cases have the same disk, clock and messages, so no wait passes both.
 
 The fourth fault run's restart of 15.2 s and its four stalls of 3.3 to 7.3 s were not reproduced, and have no test. Three of the stalls fell in periods of slow disks, where
 [snapshots then delayed the log](../log-sync.md#snapshots-on-the-same-disk). Neither the restart nor the stalls recurred in the sixth run.
