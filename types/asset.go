@@ -109,7 +109,7 @@ func (a *Asset) UnmarshalText(text []byte) error {
 	code, decimalsText, _ := strings.Cut(string(text), "/")
 	decimals, err := strconv.ParseUint(decimalsText, 10, 8)
 	if err != nil || strconv.FormatUint(decimals, 10) != decimalsText {
-		return fmt.Errorf("asset %q is not of the form CODE/DECIMALS", text)
+		return fmt.Errorf("asset %.80q is not of the form CODE/DECIMALS", text)
 	}
 	*a, err = NewAsset(code, uint8(decimals))
 	return err

@@ -15,7 +15,7 @@ func getEnumName[T ~uint8](names []string, value T) string {
 func parseEnumName[T ~uint8](names []string, description string, text []byte, value *T) error {
 	index := slices.Index(names, string(text))
 	if index < 1 {
-		return fmt.Errorf("unknown %s %q", description, text)
+		return fmt.Errorf("unknown %s %.80q", description, text)
 	}
 	*value = T(index)
 	return nil

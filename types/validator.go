@@ -17,7 +17,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // ValidateName checks the name of a chain, firm or validator.
 func ValidateName(name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf("name %q must be 1 to %d ASCII letters, digits, '.', '_' or '-', and start with a letter or digit", name, MaxNameLength)
+		return fmt.Errorf("name %.80q must be 1 to %d ASCII letters, digits, '.', '_' or '-', and start with a letter or digit", name, MaxNameLength)
 	}
 	return nil
 }

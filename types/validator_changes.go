@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -19,6 +20,15 @@ type ValidatorChanges struct {
 type InsertedValidator struct {
 	Index     uint16    `json:"index"`
 	Validator Validator `json:"validator"`
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It checks the names, because a verifier applies no changes from before its anchor.
+func (v *InsertedValidator) UnmarshalJSON(data []byte) error {
+	type members InsertedValidator
+	if err := DecodeJSON(data, (*members)(v)); err != nil {
+		return err
+	}
+	return cmp.Or(ValidateName(v.Validator.Name), ValidateName(v.Validator.Firm))
 }
 
 // FindChanges returns the changes that turn s into next. A validator that differs in any field is removed and inserted.

@@ -205,6 +205,14 @@ func TestQueryCommands(t *testing.T) {
 	_, err = c.newClient(2).Settle(t.Context(), newRow(2, "Z\u00fcrich-1"))
 	c.requireSuccess(err)
 	c.requireContains(query("transfer", "get", "--firm", getFirmName(2), "--reference", " Zu\u0308rich-1"), "settled")
+	payeeConfig := client.ConfigFile{GenesisPath: genesisPath, Keys: []client.KeyFile{{Firm: getFirmName(1), Path: filepath.Join(c.Directory, "keys", getFirmName(1)+".key")}}}
+	for _, node := range c.Nodes {
+		payeeConfig.Endpoints = append(payeeConfig.Endpoints, client.Endpoint{URL: node.GetAPIURL(), Firm: node.Firm, TrustedBy: []string{client.AnyFirm}})
+	}
+	payeeConfigPath := filepath.Join(directory, "payee.toml")
+	c.requireSuccess(payeeConfig.Save(payeeConfigPath))
+	byExportedReference, _ := c.runCommand(0, "transfer", "get", "--firm", getFirmName(0), "--reference", "'"+formula, "--config", payeeConfigPath)
+	c.requireContains(byExportedReference, "HYPERLINK")
 
 	records, err := csv.NewReader(strings.NewReader(query("account", "statement", "0", "--start", "2020-01-01"))).ReadAll()
 	c.requireSuccess(err)

@@ -41,3 +41,17 @@ func restartLibrary(module *pkcs11.Ctx) (isRestarted bool, err error) {
 	}
 	return true, nil
 }
+
+// loginState is shared by the keys of one token.
+type loginState struct {
+	// The mutex is held during a login.
+	sync.Mutex
+	refusedPIN string
+}
+
+var loginStates sync.Map
+
+func getLoginState(manufacturer, serialNumber, label string) *loginState {
+	state, _ := loginStates.LoadOrStore([...]string{manufacturer, serialNumber, label}, new(loginState))
+	return state.(*loginState) //nolint:forcetypeassert // The map has nothing else.
+}

@@ -44,8 +44,6 @@ type tokenKey struct {
 	handle  pkcs11.ObjectHandle
 	// generation is that of the library in which session and handle are valid.
 	generation uint64
-	// refusedPIN is not sent again, because a token locks itself after a few failed logins.
-	refusedPIN string
 }
 
 func openTokenKey(uri keyURI, isNew bool) (key *crypto.Ed25519PrivateKey, err error) {
@@ -135,7 +133,7 @@ func (k *tokenKey) openSession() error {
 	if err != nil {
 		return fmt.Errorf("read pin-source: %w", err)
 	}
-	if pin == "" || pin == k.refusedPIN {
+	if pin == "" {
 		return errUnusablePIN
 	}
 	slot, err := k.findSlot()
@@ -146,11 +144,26 @@ func (k *tokenKey) openSession() error {
 		k.session = 0
 		return fmt.Errorf("open a session: %w", err)
 	}
+	return k.logIn(slot, pin)
+}
+
+// logIn sends no PIN that the token in slot has last refused, for whichever key, because a token locks itself after a few failed logins.
+func (k *tokenKey) logIn(slot uint, pin string) error {
+	info, err := k.module.GetTokenInfo(slot)
+	if err != nil {
+		return fmt.Errorf("read the token's serial number: %w", err)
+	}
+	state := getLoginState(info.ManufacturerID, info.SerialNumber, info.Label)
+	state.Lock()
+	defer state.Unlock()
+	if pin == state.refusedPIN {
+		return errUnusablePIN
+	}
 	if err = k.module.Login(k.session, pkcs11.CKU_USER, pin); err == nil || errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
 		return nil
 	}
 	if errors.Is(err, pkcs11.Error(pkcs11.CKR_PIN_INCORRECT)) {
-		k.refusedPIN = pin
+		state.refusedPIN = pin
 	}
 	return fmt.Errorf("log in: %w", err)
 }
@@ -177,7 +190,13 @@ func (k *tokenKey) listObjects(attributes ...*pkcs11.Attribute) ([]pkcs11.Object
 	if err := k.module.FindObjectsInit(k.session, k.buildTemplate(attributes...)); err != nil {
 		return nil, err
 	}
+	// A call may return fewer objects than remain.
 	objects, _, err := k.module.FindObjects(k.session, 2)
+	if err == nil && len(objects) == 1 {
+		var further []pkcs11.ObjectHandle
+		further, _, err = k.module.FindObjects(k.session, 1)
+		objects = append(objects, further...)
+	}
 	return objects, errors.Join(err, k.module.FindObjectsFinal(k.session))
 }
 

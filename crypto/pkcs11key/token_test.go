@@ -15,6 +15,7 @@ import (
 
 	"github.com/miekg/pkcs11"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
 
@@ -44,12 +45,19 @@ func TestKeySignsAfterItsSessionEnds(t *testing.T) {
 	module := pkcs11.New(modulePath)
 	defer module.Finalize() //nolint:errcheck // A failure shows in the next test.
 	slot, _ := (&tokenKey{module: module}).findSlot()
-	for _, step := range []struct{ pin, expectedError string }{{"123456", ""}, {"111111", "CKR_PIN_INCORRECT"}, {"111111", "refused it before"}, {"123456", ""}} {
+	secondKey, err := OpenKey(uri)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		key                *crypto.Ed25519PrivateKey
+		pin, expectedError string
+	}{{key, "123456", ""}, {key, "111111", "CKR_PIN_INCORRECT"}, {key, "111111", "refused it before"}, {secondKey, "111111", "refused it before"}, {key, "123456", ""}} {
 		if err := module.CloseAllSessions(slot); err != nil {
 			t.Fatal(err)
 		}
 		writePIN(step.pin)
-		signature, err := key.TrySign([]byte("message"))
+		signature, err := step.key.TrySign([]byte("message"))
 		if isValid := key.GetPublicKey().Verify([]byte("message"), signature); isValid != (step.expectedError == "") || !isValid && !strings.Contains(err.Error(), step.expectedError) {
 			t.Errorf("PIN %s: the error is %v, expected %q", step.pin, err, step.expectedError)
 		}

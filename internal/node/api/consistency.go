@@ -82,8 +82,12 @@ func (s *service) readState(ctx context.Context, consistency *zuvarov1.ReadConsi
 	if _, err := s.waitUntilCurrent(ctx); err != nil {
 		return err
 	}
-	height := read()
-	if height == 0 {
+	return s.waitUntilAcknowledged(ctx, read())
+}
+
+// waitUntilAcknowledged waits until every later barrier, on any node, returns at least height. A linearizable call reveals nothing of a height before that.
+func (s *service) waitUntilAcknowledged(ctx context.Context, height types.Height) error {
+	if height <= s.History.GetConfirmedHeight() {
 		return nil
 	}
 	_, err := s.waitForConfirmation(ctx, height)

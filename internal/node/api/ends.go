@@ -66,10 +66,15 @@ func (s *service) findEnds(ctx context.Context, firm types.FirmID, references []
 		ends[unknownIndexes[offset]] = end
 	}
 	// Blocks commit during the lookups. Without their ends, the answer is that of one height.
+	var lastEndHeight types.Height
 	for index := range ends {
 		if ends[index].Height > height {
 			ends[index] = referencetable.Use{}
 		}
+		lastEndHeight = max(lastEndHeight, ends[index].Height)
+	}
+	if err == nil {
+		err = s.waitUntilAcknowledged(ctx, lastEndHeight)
 	}
 	return ends, height, err
 }

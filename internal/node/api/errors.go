@@ -64,6 +64,9 @@ var connectCodes = map[zuvarov1.ErrorCode]connect.Code{
 // resourceErrors are failures of the machine, after which the same call can succeed.
 var resourceErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
 
+// maxMessageLength bounds the characters of an error, which can quote a request. The SDK reads at most 32 KiB of an error.
+const maxMessageLength = 2000
+
 // apiError is an error with its public code.
 type apiError struct {
 	code       zuvarov1.ErrorCode
@@ -74,7 +77,7 @@ type apiError struct {
 func (e *apiError) Error() string { return e.message }
 
 func newError(code zuvarov1.ErrorCode, format string, arguments ...any) *apiError {
-	err := &apiError{code: code, message: fmt.Sprintf(format, arguments...)}
+	err := &apiError{code: code, message: fmt.Sprintf("%.*s", maxMessageLength, fmt.Sprintf(format, arguments...))}
 	if code == codeOverloaded || code == codeNodeBehind {
 		err.retryDelay = defaultRetryDelay
 	}

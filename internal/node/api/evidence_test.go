@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -126,6 +127,20 @@ func TestSubmissionThatWaitsForASilentArchiveEndsAndHoldsNoSlot(t *testing.T) {
 		t.Error("the proof of a stored height was answered only after that of the pruned one")
 	}
 	expectErrorCode(t, <-result, codeNodeBehind)
+}
+
+func TestErrorDoesNotRepeatALongInput(t *testing.T) {
+	_, client := startEvidenceNode(t)
+	long := strings.Repeat("x", 1<<20)
+	for _, members := range []string{`"first":{"statement":{"type":"` + long + `"}}`, `"` + long + `":1`} {
+		_, err := callMethod(client.SubmitEvidence, &zuvarov1.SubmitEvidenceRequest{ProofFiles: []string{`{"kind":"evidence","version":1,` + members + `}`}})
+		if expectErrorCode(t, err, codeInvalidEvidence); len(err.Error()) > 2*maxMessageLength {
+			t.Errorf("the error has %d bytes: %.200s", len(err.Error()), err)
+		}
+	}
+	if length := len(newError(codeInvalidRequest, "%q", long).message); length != maxMessageLength {
+		t.Errorf("the message has %d bytes, expected %d", length, maxMessageLength)
+	}
 }
 
 func TestBadEvidenceGetsASpecificCode(t *testing.T) {

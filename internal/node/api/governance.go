@@ -64,6 +64,9 @@ func (s *governanceService) PreviewAction(ctx context.Context, request *connect.
 	if err := getCall(ctx).enterLane(ctx, readLane, 0); err != nil {
 		return nil, err
 	}
+	if err := s.waitUntilAcknowledged(ctx, view.GetHeight()-1); err != nil {
+		return nil, err
+	}
 	response := &zuvarov1.PreviewActionResponse{
 		Height: uint64(view.GetHeight() - 1), Status: preview.Status.String(), Consortium: s.convertDirectory(caller, preview.Directory, view),
 	}

@@ -34,7 +34,7 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 		}
 		byteLimit = maxPageBytes
 	}
-	if _, _, err := s.readDirectory(ctx); err != nil {
+	if _, err := s.waitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
 	query := ledger.InstructionQuery{Cursor: request.Msg.Cursor, IncludesEnded: request.Msg.IncludeEnded, IsSelected: func(group *ledger.Instruction) bool {
@@ -58,9 +58,13 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 		}
 		query.Cursor, response.NextCursor, response.Height = cursor, cursor, uint64(height)
 		if cursor == 0 || len(response.Groups) == groupLimit || responseSize >= byteLimit {
-			return connect.NewResponse(response), nil
+			break
 		}
 	}
+	if err := s.waitUntilAcknowledged(ctx, types.Height(response.Height)); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
 }
 
 func convertGroup(firms []ledger.Firm, group *ledger.InstructionReport) *zuvarov1.PostedGroup {

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -125,6 +127,29 @@ func TestLinearizableReadHidesAnUnconfirmedBlock(t *testing.T) {
 	node.confirmHeight(1)
 	if response := chaintest.Must(callMethod(node.ledger.GetAccount, &zuvarov1.GetAccountRequest{Id: 0}, node.signFirmToken(0))); response.Account.Balance != "7.50" {
 		t.Errorf("response = %v, expected the balance 7.50", response)
+	}
+}
+
+func TestEndsGroupsAndPreviewsHideAnUnconfirmedBlock(t *testing.T) {
+	t.Parallel()
+	node := startTestNode(t)
+	governance, token, key := zuvarov1connect.NewGovernanceServiceClient(node.httpClient, node.url), node.signFirmToken(0), chaintest.GetKey(0).GetPublicKey()
+	node.commitBatches(node.signRows(0, newRowWithFields(0, 1, 1500, "waits", waitFields)))
+	node.commitUnconfirmed(node.signRows(2, newTransfer(2, 0, 600, "funding")))
+	endsRequest := &zuvarov1.FindEndsRequest{Firm: "firm00", References: []string{"waits"}}
+	previewRequest := &zuvarov1.PreviewActionRequest{Firm: "firm00", Key: key[:], Reference: "post", Payload: chaintest.Must(action.Encode(trade))}
+	_, err := callMethod(node.ledger.FindEnds, endsRequest, token)
+	expectErrorCode(t, err, codeNodeBehind)
+	_, err = callMethod(governance.PreviewAction, previewRequest, token)
+	expectErrorCode(t, err, codeNodeBehind)
+	_, err = callMethod(governance.ListGroups, new(zuvarov1.ListGroupsRequest), token)
+	expectErrorCode(t, err, codeNodeBehind)
+	node.confirmHeight(2)
+	if ends := chaintest.Must(callMethod(node.ledger.FindEnds, endsRequest, token)).Ends; len(ends) != 1 || ends[0].Position.Height != 2 {
+		t.Errorf("ends = %v, expected one at height 2", ends)
+	}
+	if preview := chaintest.Must(callMethod(governance.PreviewAction, previewRequest, token)); preview.Height != 2 {
+		t.Errorf("the preview has height %d, expected 2", preview.Height)
 	}
 }
 

@@ -94,6 +94,9 @@ func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, er
 		}
 		err = cmp.Or(err, errMissingBucket)
 	}
+	if err == nil && info.Size < 0 {
+		err = fmt.Errorf("the response for the object %s has no Content-Length", key)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("S3 bucket %s: %w", b.name, err)
 	}

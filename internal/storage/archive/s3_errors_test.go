@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
@@ -28,5 +29,21 @@ func TestMissingS3BucketIsNotAMissingObject(t *testing.T) {
 		if _, err := bucket.OpenObject(t.Context(), "archive.json"); err == nil || errors.Is(err, fs.ErrNotExist) != expectedIsMissingObject {
 			t.Errorf("location %s has the error %v", location, err)
 		}
+	}
+}
+
+func TestObjectWithoutASizeIsUnreadable(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Last-Modified", "Sun, 10 Jan 2027 10:00:00 GMT")
+	}))
+	defer server.Close()
+	bucket, err := archive.OpenBucket(archive.Settings{Location: "s3://present/prefix", S3Endpoint: server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := bucket.OpenObject(t.Context(), "archive.json"); err == nil || !strings.Contains(err.Error(), "Content-Length") {
+		t.Errorf("the error is %v, expected one that names Content-Length", err)
 	}
 }

@@ -86,7 +86,7 @@ func (l *transferLookup) findByReference(ctx context.Context, c *client.Client) 
 			continue
 		}
 		result, err := c.GetTransfer(ctx, l.firm, spelling)
-		if !errors.Is(err, client.ErrNotFound) {
+		if !isAbsentForCaller(err) {
 			l.reference = spelling
 			return result, err
 		}
@@ -96,6 +96,12 @@ func (l *transferLookup) findByReference(ctx context.Context, c *client.Client) 
 		return client.Result{}, notFoundErr
 	}
 	return c.GetTransfer(ctx, l.firm, l.reference) // No spelling has a valid length, which the node reports.
+}
+
+// isAbsentForCaller reports whether err says that a reference is unused. To another firm than its owner, a node says so by a denial.
+func isAbsentForCaller(err error) bool {
+	nodeErr, isNodeError := errors.AsType[*client.NodeError](err)
+	return errors.Is(err, client.ErrNotFound) || (isNodeError && nodeErr.Code == zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 }
 
 // printReceipt prints the verdict on the receipt of result, and writes the receipt to path unless that is empty.

@@ -18,6 +18,8 @@ const (
 	maxDepth            = 64
 	maxElementCount     = 1_000_000
 	maxTransactionCount = 10_000
+	// maxEqualsSignCount bounds the equals signs in one tag and the text after it, and thereby the attributes of an element.
+	maxEqualsSignCount = 4096
 )
 
 const namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
@@ -35,6 +37,12 @@ type element struct {
 func parseDocument(data []byte) (*element, error) {
 	if len(data) > MaxMessageBytes {
 		return nil, fmt.Errorf("the message exceeds the limit of %d bytes", MaxMessageBytes)
+	}
+	// The decoder allocates all attributes of a tag before it returns any. No tag contains a further "<".
+	for tagAndText := range bytes.SplitSeq(data, []byte("<")) {
+		if bytes.Count(tagAndText, []byte("=")) > maxEqualsSignCount {
+			return nil, fmt.Errorf("an element exceeds the limit of %d attributes or equals signs", maxEqualsSignCount)
+		}
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
 	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("ISO 20022 requires UTF-8") }
