@@ -47,10 +47,25 @@ func (r *timeoutRule) getMeshDeadline() time.Duration {
 	return min(r.lastLinkAt+maxLinkGap, r.guard.fenceSetAt+maxMeshWait)
 }
 
+// At the stop for types.Protocol4, two releases can refuse each other's blocks for days. Each round takes memory and syncs, so
+// those from firstPacedStopRound on last at least minStopRoundTime.
+const firstPacedStopRound, minStopRoundTime = 16, time.Second
+
+// getMinRoundEnd returns the time before which this node does not time out, or 0.
+func (r *timeoutRule) getMinRoundEnd() time.Duration {
+	if !r.view.IsProtocol4Due || r.round.number < firstPacedStopRound {
+		return 0
+	}
+	return r.round.enteredAt + minStopRoundTime
+}
+
 // getTimeoutDeadline returns when tryTimeout is next due.
 func (r *timeoutRule) getTimeoutDeadline() time.Duration {
 	if !r.votes.canTimeOut() {
 		return never
+	}
+	if deadline := r.getMinRoundEnd(); r.getNow() < deadline {
+		return deadline
 	}
 	if deadline := r.getMeshDeadline(); deadline > 0 {
 		return deadline
@@ -62,7 +77,7 @@ func (r *timeoutRule) getTimeoutDeadline() time.Duration {
 // fenced round, after a refused proposal, if the proposer has stopped or abstains, or if no
 // quorum is left.
 func (r *timeoutRule) tryTimeout() bool {
-	if !r.votes.canTimeOut() || r.getNow() < r.getMeshDeadline() {
+	if !r.votes.canTimeOut() || r.getNow() < r.getMeshDeadline() || r.getNow() < r.getMinRoundEnd() {
 		return false
 	}
 	if r.getNow() < r.getRoundDeadline() && r.guard.canVote() && !r.hasProposerFailed() {
