@@ -108,6 +108,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Splitting the syncer](syncer-components.md)
 - [Recovery of a wiped validator](recovery-of-a-wiped-validator.md)
 - [Restart time](restart-time.md)
+- [Leads of storage, evidence and the runbooks that were no bug](storage-leads.md)
 
 ## CPU time and memory
 

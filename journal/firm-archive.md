@@ -20,7 +20,7 @@ The rule is now: create an object only if it is absent, and replace one only aft
 
 - The S3 client's streaming upload drops `If-None-Match` from the request that completes it (`completeUploadOpts` in minio-go 7.4.1), so the upload is our own. SeaweedFS honours the header for single and multipart uploads. Amazon S3 was not tried.
 - A directory has a lock file. Locking the temporary file itself was rejected by reasoning: on SMB a lock blocks the other descriptors.
-- The manifest is still replaced without a compare-and-swap. A late writer can lower `last_height`; no object is lost, and the next load lists the segments again.
+- The manifest was at first replaced without a compare-and-swap, so [a late writer could lower](bugs/late-writer-replaces-archived-objects.md) `last_height`.
 
 **Missed at first.** A reader whose writer was retired made no failing request, so it stopped pruning without a word. A model tester found that on 16 validators. A stall now counts as a failure.
 
@@ -35,7 +35,7 @@ It must not read the history, and must not skip on the manifest's word.
 | The frame table of each segment | 1.3 GB | Finds truncation, but not another branch |
 | **The table, and a frame of all headers** | 1.3 GB and about 7 GB | **Chosen** |
 
-The headers chain by their parent hashes, so one certificate and one lookup in the node's tree of block hashes cover a segment. Damage inside a body is not found this way. The node deletes
+The headers chain by their parent hashes, so one certificate and one lookup in the node's tree of block hashes cover a segment. Damage inside a body is not found this way, but [by a later check](bugs/wiped-node-trusts-archived-bodies.md). The node deletes
 nothing by skipping, and a segment of which it holds any block is still verified in full.
 
 **Wrong guess:** that skipping ended the reads of old blocks. The evidence service scans every height that it has not covered, and read each archived frame to see one header. That hidden pass over

@@ -14,6 +14,10 @@ SDK's reports of a fork. No signed field tells a new proof from a stored one, so
 **Nor would a new field of protocol 5.** If a precommit signed the round of its parent's commit, the forger would write round 1. Then take two runs with the same two proofs: in one, all signers forge;
 in the other, faulty validators break their locks in round 1, and honest ones sign both. Every signer is honest in some run of the second kind, so no verifier may name it.
 
+**An epoch's first height.** There even an honest node omits `parent`, because its commit is of the previous set. Adding it would name nobody whom a forger wants to hide: it writes the higher proof itself.
+If the higher proof is an honest node's, that node has the lower height too. It names the signers when it is shown the other proof, and serves the further proof that the verdict asks for.
+So the member would save one request at one height of each epoch, and the verifiers and SDKs of 0.5.0, which follow an upgraded chain, call such a file invalid (vector `parent-of-another-epoch`).
+
 **What names the signers.** A node that has either height, or that reaches it later, because it keeps both commits; or two receipts.
 
 **Test.** `TestCommitsOfAdjacentHeightsWithABrokenLinkNameTheirSigners`, an expected failure; `TestHonestSignerPrecommitsTheChildOfABlockThatItDidNotPrecommit`.

@@ -20,4 +20,5 @@ The budgets alone had passed the simulated tests, in which comparisons take no t
 - **Tests.** `TestLongSubmissionIsExaminedDuringTheFloodOfAnotherCaller`, `TestOneRunComparesFewVotesOfACrowdedHeight`, `TestSubmissionsLeaveTurnsForTheLazyChecksOfPeers`.
 - **What stays open.** A flood from the caller's own address or firm, or from two others of its kind, shares its budget, and any flood takes part of the processor time. A budget for every caller
   would not end that: anyone may submit, only a check tells a valid vote from an invalid one, and callers can send more votes than a node checks in 8 s. The answer counts what was not examined.
-  `TestLongSubmissionIsExaminedDuringAFloodOfSubmittedVotes` shows it.
+  `TestLongSubmissionIsExaminedDuringAFloodOfSubmittedVotes` shows it, with 33 calls that differ in nothing that a node can see before it checks them. Whichever a scheduler prefers, a flood can take that position.
+  Answering first and checking later only moves the limit to the stored votes, and would call a vote kept that a later flood displaces.
