@@ -41,8 +41,7 @@ Seed 107,167 showed one cause. The second pass came 500 ms after the due time, a
 nothing that had been too young for the first pass. The second pass now follows the first by 500 ms (`TestCensorAfterASlowDecisionLosesItsTurns`). With 40 global validators at 500 a second for 60 s and
 30% censors, the p99 of three seeds went from 2.27, 2.61 and 2.21 s to 2.15, 2.50 and 2.40 s, which is within the noise.
 
-**Still open:** `censor-escapes-after-slow-height` (seed 50,523). Both passes take only what had arrived by the first, since a later bundle may just have missed an honest cut. So that bundle is first offered in the next height,
-too late to bind a block that comes early. Offering it too was not built: every slow honest height would then cause offers from all validators, just when they are busy.
+Seed 50,523 showed another: both passes take only what had arrived by the first, since a later bundle may just have missed an honest cut. [Late passes](bugs/censor-escapes-after-slow-height.md) now offer the rest.
 
 ## Choices
 
@@ -76,7 +75,7 @@ Wrong guess: saving the pace's tokens for the early cut after two censors. It ch
 ## Limits
 
 A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only bundles with a near deadline, or with any deadline after round 0, which honest proposers may defer.
-Nor is one that fills `max_block_work` with new batches (`full-block-hides-censorship`).
+Before protocol 5, nor is one that [fills `max_block_work`](bugs/full-block-hides-censorship.md) with new batches.
 An offer counts for two heights, so with a block interval below about 200 ms it probably binds nobody. That was not measured.
 
 ## The second censor in a row
@@ -120,6 +119,8 @@ So a voter uses the second bucket only from protocol 5 on, where no such propose
 | Ask the proposer for its release | A censor claims 0.5.0 |
 
 **Still open:** `large-offer-hides-omitted-large-bundle`. More size classes would not close it, since the censor chooses the size of its backlog. Many faulty firms can also spend the small bucket on bundles just below the victim's size. That was not tested.
+A later attempt charged every bundle at most 16 KiB, on both sides. The expected failure then passed, and three seeds of the command below with `--batch-size 4000` had no report and 24,800 to 29,000 transfers a second, against 26,600 to 29,400.
+It was not kept: each faulty validator could make a proposer pull, verify and store 3 MB a second outside every share, which is 200 MB a second from 66, and three faulty firms with smaller bundles would still use up a pass.
 
 On real processes the censor had 7 empty blocks and no demotion before, and was demoted after 1, 1 and 2 in three runs with the change. The risk was that more offers get busy honest proposers reported.
 `simulate-load --network global --validators 16 --validators-per-machine 4 --cores 1 --duration 20s --quiet-rate 200 --rate 100000`, seeds 1 to 6, with a line printed for each report:
@@ -130,3 +131,10 @@ On real processes the censor had 7 empty blocks and no demotion before, and was 
 | After | 0 | 18.1, 20.3, 19.9, 20.7, 20.7, 19.6 | 3.6, 3.3, 2.5, 2.9, 3.6, 2.2 | 2 |
 
 Seed 1 on the local network had no report either, with or without admission. With admission, its quiet firm's p99 was unconfirmed both before and after.
+
+## What offers cannot show
+
+`censor-includes-only-offered-bundles`, in `TestCensorThatIncludesOnlyTheOldestBundleOfAFirmIsReported`, is open, and no choice of offers closes it. A faulty entry node can show a bundle only to the voters, so an honest proposer can lack any
+bundle that it was not offered. Its block is then the censor's, and a complaint about it would let any firm demote honest proposers. A censor sees the offers, so it can include exactly those.
+Offering more only moves the limit, unless every validator offers everything; and a proposer that owed everything would be reported whenever it is overloaded. [The rule of 0.4.0](transfer-inclusion.md) shows where that leads.
+Different offers from each voter do not help: while the faulty firms abstain, the censor has to satisfy one honest voter. `large-offer-hides-omitted-large-bundle` is the same limit, counted in bytes.

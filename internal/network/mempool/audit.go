@@ -13,7 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Once in a round, a validator offers the coming proposers the oldest overdue bundle of each firm. After a commit it reports a
+// In each round, a validator offers the coming proposers the oldest overdue bundle of each firm. After a commit it reports a
 // block that owed one of them. In an ordinary round nothing is overdue, and this costs no message. See journal/censorship.md.
 const (
 	// offerLifetimeHeights is how long a proposer honors an offer. It may lag the validator, whose offer counts for two heights.
@@ -125,13 +125,33 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 	}
 	state.cutTimes[current] = max(dueAt, now)
 	passTime := max(dueAt-m.getOfferLead(m.proposers[0], 0)-m.getBusyLead()-offerCheckTime, now)
-	for _, startTime := range []time.Duration{passTime, passTime + secondPassDelay} {
-		m.postLockedAfter(startTime-now, func() {
-			if m.getPosition() == current {
-				m.startOfferPass(min(passTime, m.getOverdueTime()))
-			}
-		})
-	}
+	m.postInRound(passTime-now, func() { m.startOfferPass(min(passTime, m.getOverdueTime()), map[firmKey]bool{}) })
+	m.postInRound(passTime+secondPassDelay-now, func() {
+		isOffered := map[firmKey]bool{}
+		m.startOfferPass(min(passTime, m.getOverdueTime()), isOffered)
+		m.scheduleLatePass(isOffered)
+	})
+}
+
+// postInRound runs task after delay, unless this node has left the current round.
+func (m *Mempool) postInRound(delay time.Duration, task func()) {
+	current := m.getPosition()
+	m.postLockedAfter(delay, func() {
+		if m.getPosition() == current {
+			task()
+		}
+	})
+}
+
+// scheduleLatePass continues the second pass while the decision on the round's block lasts, for the bundles that have arrived since. The
+// next block is then due at once, so only an earlier offer binds it. Load is the usual cause of a slow decision, and excuses an omission.
+func (m *Mempool) scheduleLatePass(isOffered map[firmKey]bool) {
+	m.postInRound(secondPassDelay, func() {
+		if _, isProposed := m.audit.proposalTimes[uint16(m.view.GetProposer(m.round))]; isProposed && !m.meter.isSaturated(&m.view.Parameters) {
+			m.startOfferPass(m.getOverdueTime(), isOffered)
+		}
+		m.scheduleLatePass(isOffered)
+	})
 }
 
 // recheckSentOffers evaluates the offers in the state before the current height's block, which is the only one that its proposer uses.
@@ -170,10 +190,10 @@ func (m *Mempool) getBusyLead() time.Duration {
 	return min(m.meter.lastBusyTime, limits.MaxBusyOfferLead)
 }
 
-// isOwed reports whether a block of blockCost, of which each share has signerCosts, must also take an offered bundle.
+// isOwed reports whether a block of blockCost and costs must also take an offered bundle.
 // It depends on no local measurement, so the proposer and the voters agree.
-func (m *Mempool) isOwed(bundle *types.Bundle, signerCosts map[shareKey]types.Work, blockCost types.Work) bool {
-	cost, signerCost := getCost(bundle, &m.view.Parameters), signerCosts[getSignerShare(bundle)]
+func (m *Mempool) isOwed(bundle *types.Bundle, costs *signerCosts, blockCost types.Work) bool {
+	cost, signerCost := getCost(bundle, &m.view.Parameters), costs.byShare[getSignerShare(bundle)]
 	equalShare := min(blockCost, m.view.Parameters.MaxBlockWork/2) / types.Work(m.config.Ledger.GetFirmCount())
 	return blockCost+cost <= minBudget || signerCost+cost <= equalShare || (signerCost == 0 && cost <= maxFirstBundleCost)
 }
@@ -201,15 +221,14 @@ func (m *Mempool) omitsOwedBundle(block *types.Block, blockCost types.Work) bool
 		m.suspectFirm(builder)
 		return true
 	}
-	getSignerCosts := sync.OnceValues(func() (map[shareKey]types.Work, types.Work) { return m.sumSignerCosts(block) })
+	getSignerCosts := sync.OnceValue(func() *signerCosts { return m.sumSignerCosts(block) })
 	lastDeferredTime := max(block.Header.Payload.Time, m.config.Loop.GetWallTime()) + m.getDeferralMargin()
 	isOmitted := func(bundle offeredBundle) bool {
 		// The Ledger has committed block, so CheckBundle fails if block has the bundle's batches.
 		if isDeferrable(bundle.deadline, turns[0].round, lastDeferredTime) || m.config.Ledger.CheckBundle(bundle.Bundle) != nil {
 			return false
 		}
-		signerCosts, executedCost := getSignerCosts()
-		return m.fitsBlock(bundle.Bundle, executedCost) && m.isOwed(bundle.Bundle, signerCosts, blockCost)
+		return m.fitsBlock(bundle.Bundle, getSignerCosts()) && m.isOwed(bundle.Bundle, getSignerCosts(), blockCost)
 	}
 	// A block can be due at once, after a backdated parent, and still take an interval.
 	roundTrip, _ := m.config.Network.GetRoundTrip(builder)
@@ -242,8 +261,8 @@ func hasStreamedSlices(block *types.Block, streamed []streamedSlice) bool {
 }
 
 // sumSignerCosts counts only the bundles in which a batch was executed, because a proposer can name any firm in others.
-func (m *Mempool) sumSignerCosts(block *types.Block) (costs map[shareKey]types.Work, totalCost types.Work) {
-	costs, isCounted := map[shareKey]types.Work{}, map[types.Hash]bool{}
+func (m *Mempool) sumSignerCosts(block *types.Block) *signerCosts {
+	costs, isCounted := new(signerCosts), map[types.Hash]bool{}
 	for _, slice := range block.Slices {
 		for _, bundle := range slice.Bundles {
 			hasNewBatch := false
@@ -253,11 +272,9 @@ func (m *Mempool) sumSignerCosts(block *types.Block) (costs map[shareKey]types.W
 				isCounted[batch.ID] = true
 			}
 			if hasNewBatch {
-				cost := getCost(bundle, &m.view.Parameters)
-				costs[getSignerShare(bundle)] += cost
-				totalCost += cost
+				m.addSignerCost(costs, bundle)
 			}
 		}
 	}
-	return costs, totalCost
+	return costs
 }

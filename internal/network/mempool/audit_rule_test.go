@@ -112,6 +112,7 @@ func TestBlockOwesNoBundleThatExceedsMaxBlockWork(t *testing.T) {
 		cluster.runInterval()
 		for _, node := range cluster.nodes {
 			node.view.Parameters.MaxBlockWork = 2 * getCost(executed[0], &node.view.Parameters)
+			node.space = node.newBlockSpace()
 		}
 		cluster.expectReports(expectedCount, block...)
 	}

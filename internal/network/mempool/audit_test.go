@@ -95,7 +95,7 @@ func TestBundleThatIsBeingVerifiedIsOffered(t *testing.T) {
 	voter.mutex.Lock()
 	voter.pushItem(voter.getSource(transport.PeerID{9}, poolSource), noTree, encodeBundles(newBundles(1, 0, 0, 1, 1)...)[0])
 	voter.startJob(voter.inbox.takeItems(1, func(*lane) bool { return true }, func(*item) {}), nil)
-	voter.startOfferPass(voter.getNow())
+	voter.startOfferPass(voter.getNow(), map[firmKey]bool{})
 	voter.mutex.Unlock()
 	if cluster.scheduler.RunFor(100 * time.Millisecond); voter.statistics.OfferedBundles != 1 {
 		t.Errorf("%d bundles were offered, expected 1", voter.statistics.OfferedBundles)

@@ -39,11 +39,14 @@ func getCost(bundle *types.Bundle, parameters *types.Parameters) types.Work {
 	for _, batch := range bundle.Batches {
 		signatureCount += len(batch.Signers)
 	}
+	return scaleCost(bundle.GetWork(), len(bundle.Bytes), signatureCount, parameters)
+}
+
+func scaleCost(work types.Work, byteCount, signatureCount int, parameters *types.Parameters) types.Work {
 	scaleToWork := func(amount int, limit uint64) types.Work {
 		return types.Work((uint64(amount)*uint64(parameters.MaxBlockWork) + limit - 1) / limit)
 	}
-	return max(bundle.GetWork(), scaleToWork(len(bundle.Bytes)+2*binary.MaxVarintLen32, parameters.MaxBlockBytes),
-		scaleToWork(signatureCount, parameters.MaxBlockSignatures))
+	return max(work, scaleToWork(byteCount+2*binary.MaxVarintLen32, parameters.MaxBlockBytes), scaleToWork(signatureCount, parameters.MaxBlockSignatures))
 }
 
 // capacityMeter relates the cost of the committed blocks to the time in which this node was checking any bundle or slice.

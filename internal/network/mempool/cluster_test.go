@@ -122,6 +122,8 @@ type testCluster struct {
 	protocol types.ProtocolVersion
 	// budget, unless it is 0, replaces what the nodes have measured.
 	budget types.Work
+	// maxBlockWork, unless it is 0, replaces the default.
+	maxBlockWork types.Work
 	// isDropped, if set, selects messages to drop.
 	isDropped func(*simnet.Message) bool
 	// messageCount and sentBytes count the mempool channel.
@@ -163,7 +165,7 @@ func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 
 func (c *testCluster) getView(height types.Height) *schedule.View {
 	parameters := types.NewDefaultParameters()
-	parameters.MaxBlockWork = types.DefaultMaxBlockWork
+	parameters.MaxBlockWork = cmp.Or(c.maxBlockWork, types.DefaultMaxBlockWork)
 	return &schedule.View{Context: types.Context{Height: height}, Parameters: parameters, Validators: c.validators, Protocol: c.protocol}
 }
 

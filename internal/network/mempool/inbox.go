@@ -49,6 +49,8 @@ type source struct {
 	link       listLink
 	// debtBytes is what large bundles have taken beyond the source's turns.
 	debtBytes int
+	// offeredBytes is what an offerSource has queued.
+	offeredBytes int
 	// budget limits the waste of an entrySource, and offerBudget the bytes of an offerSource.
 	budget      ratelimit.Bucket
 	offerBudget offerBudget
@@ -85,7 +87,7 @@ type inbox struct {
 	// active lists the sources with items, in round-robin order.
 	active linkedList[source]
 	items  map[broadcast.Key][]*item
-	// firmBytes and byteCount leave out the items of a poolSource, which have pooledBytes.
+	// firmBytes and byteCount count the items of an entrySource, and pooledBytes those of a poolSource.
 	firmBytes              map[string]int
 	byteCount, pooledBytes int
 
@@ -122,11 +124,10 @@ func (m *Mempool) chargeWaste(sender *source, byteCount int) {
 	}
 }
 
-// pushItem queues bundle, unless sender has queued it already or its firm has filled its share.
+// pushItem queues bundle, unless sender has queued it already or has no space left.
 func (m *Mempool) pushItem(sender *source, tree overlay.Tree, bundle broadcast.Bundle) {
 	isQueued := slices.ContainsFunc(m.inbox.items[bundle.Key], func(other *item) bool { return other.lane.source == sender && other.lane.tree == tree })
-	if isQueued || (sender.kind != poolSource &&
-		!ratelimit.FitsFairShare(len(bundle.Bytes)+itemOverheadBytes, m.inbox.firmBytes[sender.firm], m.inbox.byteCount, m.getMaxReceivedBytes())) {
+	if isQueued || !m.hasInboxSpace(sender, len(bundle.Bytes)+itemOverheadBytes) {
 		m.chargeWaste(sender, len(bundle.Bytes))
 		m.statistics.DroppedBundles++
 		return
@@ -148,10 +149,20 @@ func (m *Mempool) pushItem(sender *source, tree overlay.Tree, bundle broadcast.B
 	m.inbox.addBytes(sender, len(bundle.Bytes)+itemOverheadBytes)
 }
 
+func (m *Mempool) hasInboxSpace(sender *source, byteCount int) bool {
+	if sender.kind == entrySource {
+		return ratelimit.FitsFairShare(byteCount, m.inbox.firmBytes[sender.firm], m.inbox.byteCount, m.getMaxReceivedBytes())
+	}
+	return sender.kind == poolSource || sender.offeredBytes+byteCount <= maxQueuedOfferBytes
+}
+
 func (i *inbox) addBytes(sender *source, delta int) {
-	if sender.kind == poolSource {
+	switch sender.kind {
+	case poolSource:
 		i.pooledBytes += delta
-	} else {
+	case offerSource:
+		sender.offeredBytes += delta
+	case entrySource:
 		i.firmBytes[sender.firm] += delta
 		i.byteCount += delta
 	}

@@ -91,6 +91,7 @@ type Mempool struct {
 	forwarder  forwarder
 	pacer      pacer
 	draft      draft
+	space      blockSpace
 	pulls      pullBudget
 	weights    firmWeights
 	meter      capacityMeter
@@ -105,6 +106,7 @@ type Mempool struct {
 // New returns an empty Mempool that listens to config.Broadcast.
 func New(config Config) *Mempool {
 	m := &Mempool{config: config, view: config.View, proposers: listProposers(config.View, 0), store: newStore(), inbox: newInbox(), audit: newAudit()}
+	m.space = m.newBlockSpace()
 	m.resetPullBudget(0)
 	config.Broadcast.SetListener(m)
 	return m
@@ -152,6 +154,7 @@ func (m *Mempool) EnterRound(view *schedule.View, round types.Round, dueAt time.
 	isNewHeight := view.GetHeight() != m.view.GetHeight()
 	m.view, m.round, m.proposers = view, round, listProposers(view, round)
 	m.isRoundOverdue = m.getNow() >= dueAt
+	m.space = m.newBlockSpace()
 	m.resetDraft()
 	m.resetPullBudget(dueAt)
 	if isNewHeight {

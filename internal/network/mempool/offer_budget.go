@@ -11,6 +11,9 @@ import (
 // maxSmallOfferBytes is what a bucket refills between two passes, so the debt of a small bundle blocks no pass.
 const maxSmallOfferBytes = int(limits.OfferBytesPerSecond * secondPassDelay / time.Second)
 
+// maxQueuedOfferBytes exceeds what an honest validator offers at once. Offers have their own memory, so no backlog displaces them.
+const maxQueuedOfferBytes = types.MaxBundleBytes + 256<<10
+
 // offerBudget limits the bytes that one validator offers. A bucket goes into debt by its last bundle, for many seconds if that is
 // large, so small bundles have their own. The size alone selects the bucket, so the voter and the proposer select the same.
 type offerBudget struct {
@@ -49,6 +52,10 @@ func (m *Mempool) spendOfferBudget(budget *offerBudget, byteCount int) bool {
 
 // spendAcceptedOfferBudget charges an offer of byteCount to sender, unless its budget is exhausted.
 func (m *Mempool) spendAcceptedOfferBudget(sender *source, byteCount int) bool {
-	cost := ratelimit.GetCost(byteCount, limits.AcceptedOfferBytesPerSecond)
-	return sender.offerBudget.selectBucket(byteCount).TrySpend(m.getNow(), cost, limits.AcceptedOfferBurst)
+	cost, burst := ratelimit.GetCost(byteCount, limits.AcceptedOfferBytesPerSecond), limits.AcceptedOfferBurst
+	// The last bundle that sender has charged can have any size, and can arrive before one that fitted its burst.
+	if byteCount > maxSmallOfferBytes && cost <= burst {
+		burst += ratelimit.GetCost(types.MaxBundleBytes, limits.AcceptedOfferBytesPerSecond)
+	}
+	return sender.offerBudget.selectBucket(byteCount).TrySpend(m.getNow(), cost, burst)
 }

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,12 +106,85 @@ func TestLargeOfferHidesNoOmissionOfALargeBundle(t *testing.T) {
 	knownissue.ExpectFailure(t, "large-offer-hides-omitted-large-bundle", cluster.checkOmissionReports())
 }
 
+// newClusterWithSmallBlocks returns a cluster of protocol 5 at the start of a height, whose nodes can check a full block.
+func newClusterWithSmallBlocks(t *testing.T) *testCluster {
+	cluster := newCluster(t, 1+voterCount, 0)
+	cluster.protocol, cluster.maxBlockWork, cluster.budget = types.Protocol5, 2*types.MaxBundleWork, 4*types.MaxBundleWork
+	cluster.commitBlock()
+	return cluster
+}
+
 func TestCensorThatFillsMaxBlockWorkIsReported(t *testing.T) {
-	cluster, padding := newAuditingCluster(t, 0), newBundles(2, 0, 0, 2, 100)
+	cluster := newClusterWithSmallBlocks(t)
+	padding := newBundles(2, 0, 0, 64, int(cluster.maxBlockWork/64)-int(newBundles(2, 0, 0, 1, 1)[0].GetWork()-1))
 	cluster.submitBundles(cluster.getNode(1), newBundles(1, 0, 0, 1, 1)...)
 	cluster.runInterval()
-	for _, node := range cluster.nodes {
-		node.view.Parameters.MaxBlockWork = 2 * getCost(padding[0], &node.view.Parameters)
+	if work := sumFirmWork(padding)[2]; work != cluster.maxBlockWork {
+		t.Fatalf("the padding has the work %d, expected %d", work, cluster.maxBlockWork)
 	}
-	knownissue.ExpectFailure(t, "full-block-hides-censorship", cluster.checkOmissionReports(padding...))
+	cluster.expectReports(voterCount, padding...)
+}
+
+// The bundle reaches the proposer after it has streamed all that it may take of a backlog.
+func TestFullBlockOfAnHonestProposerHasSpaceForTheFirstBundleOfEachFirm(t *testing.T) {
+	cluster := newClusterWithSmallBlocks(t)
+	cluster.sendToProposer(1, encodeBundles(newBundles(0, 0, 0, 700, 100)...)...)
+	block := cluster.buildBlock()
+	for firm := types.FirmID(1); firm < unauthorizedFirm; firm++ {
+		late := newBundles(firm, 0, 0, 1, 400)[0]
+		cluster.getNode(0).HandleOfferedBundles(cluster.getNode(1).endpoint.ID, encodeBundles(late))
+		if block = append(block, cluster.buildBlock()...); !containsBundle(block, late) {
+			t.Fatalf("the block lacks the bundle of firm %d", firm)
+		}
+	}
+	if work := sumFirmWork(block)[0]; work < cluster.maxBlockWork*2/3 || work >= 700*100 {
+		t.Errorf("the backlog has %d of the block's work, expected nearly three quarters of %d", work, cluster.maxBlockWork)
+	}
+}
+
+// The censor sees the offers, and includes exactly those.
+func TestCensorThatIncludesOnlyTheOldestBundleOfAFirmIsReported(t *testing.T) {
+	cluster, bundles := newAuditingCluster(t, 0), newBundles(1, 0, 0, 3, 1)
+	for _, bundle := range bundles {
+		cluster.submitBundles(cluster.getNode(1), bundle)
+		cluster.scheduler.RunFor(100 * time.Millisecond)
+	}
+	cluster.scheduler.RunFor(700 * time.Millisecond)
+	knownissue.ExpectFailure(t, "censor-includes-only-offered-bundles", cluster.checkOmissionReports(bundles[0]))
+}
+
+// A voter offers its largest bundle last. The proposer gets that one first if it has to pull the other.
+func TestProposerAcceptsTheBundlesOfAnOfferInAnyOrder(t *testing.T) {
+	cluster, pulled := newAuditingCluster(t, 0), newBundles(1, 0, 0, 1, 600)[0]
+	if len(pulled.Bytes) <= maxSmallOfferBytes {
+		t.Fatalf("the bundle has %d bytes, expected more than %d", len(pulled.Bytes), maxSmallOfferBytes)
+	}
+	large := newLargeBundle(3)
+	cluster.getNode(0).HandleOfferedBundles(cluster.getNode(1).endpoint.ID, encodeBundles(large, pulled))
+	cluster.expectBundles(large, pulled)
+}
+
+func TestProposerAcceptsAnOfferWhileTheVotersFirmFillsItsInbox(t *testing.T) {
+	cluster, offered := newAuditingCluster(t, 64<<10), newBundles(1, 0, 0, 1, 100)[0]
+	proposer, voter := cluster.getNode(0), cluster.getNode(1).endpoint.ID
+	sender := proposer.getSource(voter, entrySource)
+	sender.mutedUntil = time.Hour // This keeps its bundles unverified.
+	for _, queued := range encodeBundles(newBundles(2, 0, 0, 200, 1)...) {
+		proposer.pushItem(sender, noTree, queued)
+	}
+	proposer.HandleOfferedBundles(voter, encodeBundles(offered))
+	cluster.expectBundles(offered)
+}
+
+func TestNodeThatDoesNotProposeQueuesABoundedOfferOfEachValidator(t *testing.T) {
+	cluster := newAuditingCluster(t, 0)
+	node := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return !slices.Contains(node.proposers, node.endpoint.ID) })]
+	sender := node.getSource(cluster.getNode(0).endpoint.ID, offerSource)
+	for firm := range types.FirmID(5) {
+		node.HandleOfferedBundles(sender.peer, encodeBundles(newLargeBundle(firm)))
+		cluster.scheduler.RunFor(5 * time.Second)
+	}
+	if sender.offeredBytes < maxQueuedOfferBytes/2 || sender.offeredBytes > maxQueuedOfferBytes || node.inbox.byteCount > 0 {
+		t.Errorf("offeredBytes = %d and byteCount = %d, expected nearly %d and 0", sender.offeredBytes, node.inbox.byteCount, maxQueuedOfferBytes)
+	}
 }

@@ -54,10 +54,11 @@ type candidate struct {
 	item        *item
 }
 
-func (m *Mempool) startOfferPass(overdueTime time.Duration) {
+// startOfferPass skips the firms of isOffered, and adds those that it offers.
+func (m *Mempool) startOfferPass(overdueTime time.Duration, isOffered map[firmKey]bool) {
 	m.runPassStep(&offerPass{
 		position: m.getPosition(), overdueTime: overdueTime,
-		isOffered: map[firmKey]bool{}, attemptCounts: map[candidateKey]int{}, invalidCounts: map[*source]int{},
+		isOffered: isOffered, attemptCounts: map[candidateKey]int{}, invalidCounts: map[*source]int{},
 	})
 }
 

@@ -13,8 +13,7 @@ import (
 type draft struct {
 	number uint64
 	costSum
-	// signerCosts is by getSignerShare, as a voter counts it.
-	signerCosts map[shareKey]types.Work
+	signerCosts signerCosts
 	hasBatch    map[types.Hash]bool
 }
 
@@ -68,7 +67,7 @@ func (m *Mempool) TakeBundles(request CutRequest) (cut Cut) {
 		return cut
 	}
 	if m.draft.hasBatch == nil {
-		m.draft.signerCosts, m.draft.hasBatch = map[shareKey]types.Work{}, map[types.Hash]bool{}
+		m.draft.hasBatch = map[types.Hash]bool{}
 	}
 	// What a block owes grows with its size.
 	m.takeOwedBundles(&request, &cut)
@@ -85,7 +84,7 @@ func (m *Mempool) takeOwedBundles(request *CutRequest, cut *Cut) {
 	for previousCount := -1; previousCount < len(cut.Bundles); {
 		previousCount = len(cut.Bundles)
 		for offered := range m.store.offered.iterateValues() {
-			if offered.draftNumber != m.draft.number && m.isOwed(offered.Bundle, m.draft.signerCosts, m.draft.totalCost) {
+			if offered.draftNumber != m.draft.number && m.isOwed(offered.Bundle, &m.draft.signerCosts, m.draft.totalCost) {
 				m.takeEntry(offered, request, cut)
 			}
 		}
@@ -136,10 +135,6 @@ func (m *Mempool) hasSavedShare(owner *share, budget types.Work, totalWeight uin
 	return owner.next == owner.entries.getFront() && m.draft.totalCost <= budget && uint64(owner.next.cost)*totalWeight <= heightCount*uint64(budget)*owner.weight.value
 }
 
-func (m *Mempool) fitsBlock(bundle *types.Bundle, blockCost types.Work) bool {
-	return blockCost+getCost(bundle, &m.view.Parameters) <= m.view.Parameters.MaxBlockWork
-}
-
 func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 	m.markVisited(taken)
 	cost := getCost(taken.Bundle, &m.view.Parameters)
@@ -147,7 +142,7 @@ func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 		_, isCommitted := m.config.Ledger.FindBatch(batch.ID)
 		return !isCommitted && !m.draft.hasBatch[batch.ID]
 	})
-	if !hasNewBatch || !m.fitsBlock(taken.Bundle, m.draft.totalCost) || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
+	if !hasNewBatch || !m.fitsBlock(taken.Bundle, &m.draft.signerCosts) || m.config.Ledger.CheckBundle(taken.Bundle) != nil ||
 		(request.IsDeferred != nil && request.IsDeferred(taken.Bundle)) {
 		return
 	}
@@ -156,7 +151,7 @@ func (m *Mempool) takeEntry(taken *entry, request *CutRequest, cut *Cut) {
 	}
 	owner := m.weights.getShareWeight(taken.shareKey)
 	m.draft.costSum = m.draft.addCost(cost, owner)
-	m.draft.signerCosts[getSignerShare(taken.Bundle)] += cost
+	m.addSignerCost(&m.draft.signerCosts, taken.Bundle)
 	m.store.sharesByKey[taken.shareKey].takenCost += cost
 	if cut.Bundles = append(cut.Bundles, taken.Bundle); !owner.isFailing {
 		cut.MaxAge = max(cut.MaxAge, m.getNow()-taken.arrival.time)

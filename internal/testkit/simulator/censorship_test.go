@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -63,5 +62,9 @@ func TestCensorAfterASlowDecisionLosesItsTurns(t *testing.T) {
 }
 
 func TestCensorOfABatchThatArrivedAfterTheOfferPassLosesItsTurns(t *testing.T) {
-	knownissue.ExpectFailure(t, "censor-escapes-after-slow-height", checkCensorAfterSlowDecision(t, 300*time.Millisecond, 1300*time.Millisecond))
+	for _, batchLead := range []time.Duration{0, 150 * time.Millisecond, 300 * time.Millisecond} {
+		if err := checkCensorAfterSlowDecision(t, batchLead, 1600*time.Millisecond-batchLead); err != nil {
+			t.Error(err)
+		}
+	}
 }
