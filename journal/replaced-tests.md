@@ -44,7 +44,7 @@ These were compared by reading; only the first row was also run in its old form.
 | Three tests of slow lookups of posted groups | They delay `FindEnds` | One request now covers all groups, so their delay applies once |
 | `examples/nodejs/posted-group.test.mjs` | Deleted with the walk over positions | The example still checks a repeat, but no longer a row that differs from a post |
 | The simulator's adversary | It answers a probe with its true height | Weaker: nothing lagged falsely. A strategy now does so toward random voters |
-| The simulator's audit of votes | With vote groups, a vote that is first released in a later round's sum is checked only for conflicts | Runs without groups are unchanged |
+| The simulator's audit of votes | With vote groups, a vote that is first released in a later round's sum was checked only for conflicts | Strict again: every vote gets all checks, in the order of its signing. 3,000 seeds with groups pass |
 | `TestLargeSetUsesFewLinks` | Replaced by tests with faults | Weaker; it is back with its limits |
 | `serveExtension` | 30 rounds of requests instead of 5 | Stricter: its negative cases could pass before the forged block arrived |
 | `TestRandomInstructionsKeepTheInvariants` | More revocations; the short run has 3 seeds and no check of coverage | The full run keeps 12 seeds and that check |

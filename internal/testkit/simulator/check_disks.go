@@ -19,13 +19,17 @@ func holdsConfirmedBlock(durable *store.Store, confirm types.Statement) bool {
 	return err == nil && committed.NextContext.GetHash() == confirm.ValueHash
 }
 
-// checkMark checks that only a confirm is ever signed below a position that the signer mark must remember.
-func (c *cluster) checkMark(signer *node, statement types.Statement) {
+func getSigningPosition(statement types.Statement) consensus.Position {
 	position := consensus.Position{Height: statement.Height, Round: statement.Round}
 	if statement.Type == types.Confirm {
 		position.Height++
 	}
-	if marked := signer.signatures.marked; position.Compare(marked) >= 0 {
+	return position
+}
+
+// checkMark checks that only a confirm is ever signed below a position that the signer mark must remember.
+func (c *cluster) checkMark(signer *node, statement types.Statement) {
+	if marked, position := signer.signatures.marked, getSigningPosition(statement); position.Compare(marked) >= 0 {
 		signer.signatures.marked = position
 	} else if statement.Type != types.Confirm {
 		c.fail("%v signed %s below its signer mark %v", signer, describeStatement(statement), marked)

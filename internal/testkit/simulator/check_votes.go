@@ -1,7 +1,14 @@
 package simulator
 
 import (
+	"bytes"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,6 +27,8 @@ func newVoteAudit() voteAudit {
 // signatureHistory is what one node has released over all its processes and disks.
 type signatureHistory struct {
 	statements []types.Statement
+	// unreleased holds, with vote groups, the other statements of this process but its confirms, in the order of their signing.
+	unreleased []types.Statement
 	// countBeforeStart is the number of statements that earlier processes released.
 	countBeforeStart int
 	// highest is the highest position of a proposal, prevote or precommit, and highestBeforeRollback
@@ -33,7 +42,7 @@ type signatureHistory struct {
 	lock types.Statement
 }
 
-func (h *signatureHistory) handleRestart() { h.countBeforeStart = len(h.statements) }
+func (h *signatureHistory) handleRestart() { h.countBeforeStart, h.unreleased = len(h.statements), nil }
 
 func (h *signatureHistory) handleRollback() {
 	h.lock, h.wipedHeight, h.highestBeforeRollback = types.Statement{}, 0, h.highest
@@ -75,22 +84,46 @@ func (c *cluster) checkSummedVote(sender *node, sum types.SignedStatement) {
 	if !c.config.hasVoteGroups || !sender.hasKey {
 		return
 	}
-	// A validator that is the whole set never releases its prevotes.
-	if validators := c.findValidators(sum.Statement); validators != nil && validators.GetCount() > 1 {
-		if index, isValidator := validators.FindPublicKey(sender.getKey().GetPublicKey()); !isValidator || !sum.Signers.Contains(index) {
-			return
+	if validators := c.findValidators(sum.Statement); validators != nil {
+		if index, isValidator := validators.FindPublicKey(sender.getKey().GetPublicKey()); isValidator && sum.Signers.Contains(index) {
+			c.checkStatement(sender, sum.Statement)
 		}
-		// A vote can wait in its signer's tally for later rounds. The order of such a release says nothing about that of the signing.
-		if !c.votes.signers[sum.Statement].contains(sender.identity) && sender.signatures.marked.Compare(consensus.Position{Height: sum.Height, Round: sum.Round}) > 0 {
-			if c.votes.signers[sum.Statement] |= newKeySet(sender.identity); sender.isHonest() {
-				c.checkSelfConsistency(sender, sum.Statement)
-			}
-		}
-		c.checkStatement(sender, sum.Statement)
 	}
 }
 
+// recordingKey notes the order in which a process signs.
+type recordingKey struct {
+	modelscheme.Key
+	node *node
+}
+
+// Sign implements types.SigningKey.
+func (k recordingKey) Sign(message []byte) crypto.BLSSignature {
+	if encoded, isStatement := bytes.CutPrefix(message, types.NewSigningBytes("zuvaro/statement/v1", k.node.cluster.chain.ID)); isStatement {
+		if statement := modelchain.Must(codec.Decode(encoded, types.ReadStatement)); statement.Type != types.Confirm {
+			k.node.signatures.unreleased = append(k.node.signatures.unreleased, statement)
+		}
+	}
+	return k.Key.Sign(message)
+}
+
+// checkStatement audits a statement that signer releases. An aggregator's own vote can wait in its tally while it releases later ones.
+// So that vote counts as released with the first of those, and every check sees the order of the signing.
 func (c *cluster) checkStatement(signer *node, statement types.Statement) {
+	history := &signer.signatures
+	count := slices.Index(history.unreleased, statement) + 1
+	for count < len(history.unreleased) && getSigningPosition(history.unreleased[count]).Compare(getSigningPosition(statement)) < 0 {
+		count++
+	}
+	earlier := history.unreleased[:count]
+	history.unreleased = history.unreleased[count:]
+	for _, vote := range earlier {
+		c.checkReleasedStatement(signer, vote)
+	}
+	c.checkReleasedStatement(signer, statement)
+}
+
+func (c *cluster) checkReleasedStatement(signer *node, statement types.Statement) {
 	if c.votes.signers[statement].contains(signer.identity) {
 		return
 	}

@@ -164,6 +164,9 @@ func (n *node) newReplicaConfig() replica.Config {
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if n.hasKey {
 		config.ValidatorKey, config.MarkFS, config.MarkPath = n.getKey(), n.markDisk, markPath
+		if c.config.hasVoteGroups {
+			config.ValidatorKey = recordingKey{n.getKey(), n}
+		}
 	}
 	config.Hooks.OnView = func(view *schedule.View) {
 		n.view = view
