@@ -86,7 +86,7 @@ That run of F1 had a p99 of 3.6 s against 1.7. The rise began 6 s before the res
 - **A restarted validator is bound by its processors.** At 2 to 2.7 blocks a second it gains under two a second, so 10 s after 15 s of absence are out of reach with five on four cores.
 - A member or holder that sends false bytes is not identified. Its site then fetches from single sources for 30 s, at the sources' rate.
 - Backfill is not shared, so each wiped validator takes the whole history.
-- Jitter above 200 ms still looks like a queue, and gets the floor. So does smaller jitter while recent blocks are nearly empty, or on a holder among hundreds, whose required rate is small.
+- A holder among hundreds has a small required rate, above which jitter looks like a queue. [Long jitter and empty blocks](bugs/jitter-keeps-restarted-validator-behind.md) were fixed later.
 - The salt key of backfilled results is not authenticated where no outcome uses it. A false one changes no proof, but `requireCompleteHistory` compares it, and failed on one of 150 further seeds. [Fixed since](bugs/faulty-peer-poisons-archive.md).
 - Holders on 0.5.0 neither pace their uplinks nor serve shared blocks.
 - A shared snapshot stays in memory until it is installed, beside the state that is built from it.

@@ -17,4 +17,15 @@
 **Cost.** An uplink that is slower than the required rates gets a longer queue during a catch-up. With two simulated holders on 20 Mbit/s and blocks of 2 MiB, nine tenths of the votes waited at most 410 ms instead of 43.
 With blocks of 316 kB, they waited 56 ms instead of 54.
 
-**Tests.** `TestServingExceedsTheChainRateDespiteJitter` receives 66 kB/s without the fix and 459 with it. `TestRequiredRateYieldsToASlowerUplink` bounds the cost.
+**Two further cases** still got the floor: jitter above 200 ms, and any jitter once the latest blocks were nearly empty. The required rate now also follows the blocks that are being served, and suffices for a snapshot in 30 s.
+And three probes that are late although the rate is near the floor double the 200 ms, up to three times; each minute undoes one doubling. After empty blocks, a simulated client that needs 316 kB/s gets:
+
+| One-way delays of up to | Before, kB/s | After |
+|---|---|---|
+| 150 ms | 70 | 472 |
+| 400 ms | 70 | 419 |
+| 800 ms | 61 | 393 |
+
+The cost is that an uplink which other traffic delays by over 200 ms still serves the required rate. These two cases were not run on real processes.
+
+**Tests.** `TestServingExceedsTheChainRateDespiteJitter` receives 66 kB/s without the first fix and 459 with it. `TestServingKeepsItsRateAfterEmptyBlocksAndUnderLongJitter` has the table. `TestRequiredRateYieldsToASlowerUplink` bounds the cost.

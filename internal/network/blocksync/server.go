@@ -166,6 +166,9 @@ func (s *server) serveRequest(client *peer, queue *requestQueue, request *chunkR
 		}
 	}, func() {
 		s.peers.sendMessage(client, response)
+		if !request.isBackground() {
+			s.uplink.recordServedObject(request.key.kind, response.objectBytes)
+		}
 		onSent(len(response.data))
 		if delay := s.spendBudgets(client, request, max(readBytes, int64(len(response.data)), minRequestBytes)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })

@@ -100,6 +100,27 @@ func TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers(t *testi
 	cluster.requireOneCopy(missedHeights * len(cluster.history[0].Block.AppendTo(nil)))
 }
 
+// Execution takes a tenth of a block interval, and nothing else may limit the catch-up.
+func TestCatchUpWithoutSpareCapacityIsBoundOnlyByExecution(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const executionTime = 100 * time.Millisecond
+	cluster := newSiteCluster(t, 2, 1e9/8)
+	cluster.extendChain(missedHeights, cluster.healthy...)
+	cluster.startReturningNodes()
+	for _, node := range slices.Concat(cluster.healthy, cluster.returning) {
+		applyBlock, loop := node.config.ApplyBlock, node.config.Loop
+		node.config.GetSpareShare = func() float64 { return 0 }
+		node.config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
+			loop.PostAfter(executionTime, func() { applyBlock(block, certificate, done) })
+		}
+	}
+	startTime := cluster.GetTime()
+	cluster.waitForTip(missedHeights*executionTime+1500*time.Millisecond, cluster.returning)
+	if duration := cluster.GetTime() - startTime; duration < missedHeights*executionTime {
+		t.Errorf("the catch-up took %v, expected at least the execution of %d blocks", duration, missedHeights)
+	}
+}
+
 // The snapshots are fewer than DefaultStateSyncLag heights ahead, but have fewer bytes than the blocks.
 func TestWipedValidatorsDownloadOneSnapshotOnceFromTheOthers(t *testing.T) {
 	slowtest.SkipIfShort(t)

@@ -27,8 +27,14 @@ const (
 	// A probe cannot distinguish jitter, or busy peers, from a queue. But a queue grows without bound while the rate exceeds the
 	// uplink's, and jitter does not. So below the rate that catch-up requires, only a delay above maxJitter counts as a queue.
 	maxJitter = 200 * time.Millisecond
+	// Probes that stay late at the minimum rate do not show a queue of chunks. Each floorProbeCount of them double maxJitter, up to
+	// maxJitterDoublings times. One doubling is undone after jitterLifetime, because the delay may have been a queue of other traffic.
+	floorProbeCount, maxJitterDoublings = 3, 3
+	jitterLifetime                      = time.Minute
 	// The required rates of all validators, counted as at least minHolderCount, add up to catchUpRateFactor times the chain's byte rate.
 	catchUpRateFactor, minHolderCount = 8, 4
+	// They also suffice to send a snapshot in snapshotIntervalCount block intervals.
+	snapshotIntervalCount = 30
 )
 
 // rateControl holds the parameters of the rate for one class of requests.
@@ -56,6 +62,11 @@ type uplinkBudget struct {
 	catchUpTurns, backgroundTurns []func()
 	turnCount                     int
 	bytesPerSecond                float64
+	// servedBlockBytes is the size of the blocks that were lately served for a catch-up, or its equivalent for a snapshot.
+	servedBlockBytes int64
+	// lateFloorCount probes were late at the minimum rate since jitterTime, when jitterDoublings last changed.
+	lateFloorCount, jitterDoublings int
+	jitterTime                      time.Duration
 	// debtBytes were not yet paid at debtTime.
 	debtBytes float64
 	debtTime  time.Duration
@@ -72,7 +83,7 @@ func (b *uplinkBudget) requestTurn(client *peer, isBackground bool, serve func()
 		roundTrip, _ := b.config.Network.GetRoundTrip(client.id)
 		roundTrip = min(max(roundTrip, minStartRoundTrip), maxStartRoundTrip)
 		b.bytesPerSecond = chunkBytes / (roundTrip + transport.GetSlowStartTime(chunkBytes, roundTrip)).Seconds()
-		b.isSlowStart, b.idleTime = true, now+uplinkIdleTimeout
+		b.isSlowStart, b.idleTime, b.servedBlockBytes, b.lateFloorCount, b.jitterDoublings = true, now+uplinkIdleTimeout, 0, 0, 0
 	}
 	if isBackground {
 		b.backgroundTurns = append(b.backgroundTurns, serve)
@@ -128,10 +139,32 @@ func (b *uplinkBudget) grantTurns() {
 	}
 }
 
+// recordServedObject lets the required rate follow what clients lack, which can be far larger than the latest blocks.
+func (b *uplinkBudget) recordServedObject(kind objectKind, byteCount int64) {
+	if kind == snapshotObject {
+		byteCount /= catchUpRateFactor * snapshotIntervalCount
+	} else if kind != blockObject && kind != sharedBlockObject {
+		return
+	}
+	b.servedBlockBytes = max(byteCount, b.servedBlockBytes-b.servedBlockBytes/maxCatchUpWindow)
+}
+
+// updateJitter follows a probe of the rate for catch-up.
+func (b *uplinkBudget) updateJitter(now time.Duration, isPrompt bool) {
+	if !isPrompt && b.bytesPerSecond <= 2*minUplinkBytesPerSecond {
+		b.lateFloorCount++
+	}
+	if b.lateFloorCount >= floorProbeCount {
+		b.lateFloorCount, b.jitterDoublings, b.jitterTime = 0, min(b.jitterDoublings+1, maxJitterDoublings), now
+	} else if now >= b.jitterTime+jitterLifetime {
+		b.lateFloorCount, b.jitterDoublings, b.jitterTime = 0, max(b.jitterDoublings-1, 0), now
+	}
+}
+
 // getRequiredRate returns this node's share of the bytes per second with which a client gains on the chain.
 func (b *uplinkBudget) getRequiredRate() float64 {
 	view := b.config.GetView()
-	chainBytesPerSecond := float64(b.getBlockBytes()) * 1000 / float64(view.Parameters.BlockIntervalMs)
+	chainBytesPerSecond := float64(max(b.getBlockBytes(), b.servedBlockBytes)) * 1000 / float64(view.Parameters.BlockIntervalMs)
 	return catchUpRateFactor * chainBytesPerSecond / float64(max(view.Validators.GetCount(), minHolderCount))
 }
 
@@ -144,7 +177,7 @@ func (b *uplinkBudget) selectControl(now time.Duration) rateControl {
 		control = urgentControl
 	}
 	if b.bytesPerSecond < b.getRequiredRate() {
-		control.maxQueueDelay = maxJitter
+		control.maxQueueDelay = maxJitter << b.jitterDoublings
 	}
 	return control
 }
@@ -170,7 +203,9 @@ func (b *uplinkBudget) runProbes() {
 		} else if isPrompt {
 			factor = control.increaseFactor
 		}
-		b.payDebt()
+		if b.payDebt(); control.maxQueueDelay >= maxJitter {
+			b.updateJitter(b.debtTime, isPrompt)
+		}
 		b.isPaused = false
 		maxRate := float64(max(b.config.TotalBytesPerSecond, b.config.ServedBackgroundBytesPerSecond))
 		b.bytesPerSecond = max(min(factor*b.bytesPerSecond, maxRate), minUplinkBytesPerSecond)

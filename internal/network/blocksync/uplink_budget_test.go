@@ -133,6 +133,35 @@ func TestServingExceedsTheChainRateDespiteJitter(t *testing.T) {
 	}
 }
 
+// The blocks that the client lacks are large, whatever the holder has committed since.
+func TestServingKeepsItsRateAfterEmptyBlocksAndUnderLongJitter(t *testing.T) {
+	const durationSeconds = 30
+	for _, maxDelay := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
+		f := newUplinkFixture(t, 1000e6/8)
+		blockBytes := len(f.history[0].Block.AppendTo(nil))
+		f.RunFor(time.Second)
+		f.network.MaxDelay, f.sources[0].catchUp.recentBlockBytes = maxDelay, 1
+		f.startClient(f.sources[0], 1)
+		f.RunFor(30 * time.Second)
+		f.receivedBytes[0] = 0
+		f.RunFor(durationSeconds * time.Second)
+		bytesPerSecond := f.receivedBytes[0] / durationSeconds
+		if t.Logf("with delays of up to %v, the client received %d bytes per second", maxDelay, bytesPerSecond); bytesPerSecond <= blockBytes {
+			t.Errorf("expected more than a block of %d", blockBytes)
+		}
+	}
+}
+
+func TestRequiredRatesSufficeForASnapshotOnAnIdleChain(t *testing.T) {
+	const snapshotBytes = 120 << 20
+	f := newUplinkFixture(t, 1000e6/8)
+	uplink := &f.sources[0].server.uplink
+	uplink.recordServedObject(snapshotObject, snapshotBytes)
+	if duration := snapshotBytes / (uplink.getRequiredRate() * float64(len(f.keys))); duration < 29 || duration > 31 {
+		t.Errorf("all validators together send the snapshot in %.0f s, expected 30", duration)
+	}
+}
+
 func TestRequiredRateYieldsToASlowerUplink(t *testing.T) {
 	f := newUplinkFixture(t, 20e6/8)
 	f.RunFor(time.Second)
