@@ -12,6 +12,19 @@ type QueueingNetwork interface {
 	GetQueueTime(peer PeerID, channel Channel) time.Duration
 }
 
+// StallingNetwork is a Network whose links can stop sending before they close.
+type StallingNetwork interface {
+	Network
+	// IsLinkStalled reports whether data waits for the link to peer and none of it leaves, as when peer is paused or cut off.
+	IsLinkStalled(peer PeerID) bool
+}
+
+// IsLinkStalled is StallingNetwork.IsLinkStalled, and false for any other network.
+func IsLinkStalled(network Network, peer PeerID) bool {
+	stalling, canStall := RemoveQuorumDelay(network).(StallingNetwork)
+	return canStall && stalling.IsLinkStalled(peer)
+}
+
 // IsCongested reports whether messages of channel wait for the link to peer. Data that is sent again may then still be in
 // the queue, and repeating it faster than the link drains would starve the channels below for ever.
 func IsCongested(network Network, peer PeerID, channel Channel) bool {

@@ -80,8 +80,17 @@ func (m *Mempool) getJobBytes() int {
 	return min(jobBytes, max(minPacedBytes, m.pacer.getPacedBytes()))
 }
 
-// busyLinks counts the links to some peers. Only those to other machines use the uplink.
-type busyLinks struct{ count, busyCount, remoteCount, busyRemoteCount int }
+// busyLinks counts the links to some peers. Only those to other machines use the uplink, and of the busy ones, stalledCount send nothing.
+type busyLinks struct{ count, busyCount, remoteCount, busyRemoteCount, stalledCount int }
+
+// countSendingLinks returns the remote links that show the state of the uplink, and the busy ones among them. Validators with a third
+// of the power can be most of the peers, so the stalled links count only if no link is free.
+func (l busyLinks) countSendingLinks() (count, busyCount int) {
+	if l.busyRemoteCount == l.remoteCount {
+		return l.remoteCount, l.busyRemoteCount
+	}
+	return l.remoteCount - l.stalledCount, l.busyRemoteCount - l.stalledCount
+}
 
 func (m *Mempool) countBusyLinks(peers []transport.PeerID, channel transport.Channel) (links busyLinks) {
 	for _, peer := range peers {
@@ -91,7 +100,9 @@ func (m *Mempool) countBusyLinks(peers []transport.PeerID, channel transport.Cha
 		}
 		if !m.config.Overlay.IsOnMachine(peer) {
 			if links.remoteCount++; isBusy {
-				links.busyRemoteCount++
+				if links.busyRemoteCount++; transport.IsLinkStalled(m.config.Network, peer) {
+					links.stalledCount++
+				}
 			}
 		}
 	}
@@ -100,7 +111,8 @@ func (m *Mempool) countBusyLinks(peers []transport.PeerID, channel transport.Cha
 
 // isUplinkBusy needs two thirds of the remote links, and two, because one paused or faulty peer can stop reading.
 func (l busyLinks) isUplinkBusy() bool {
-	return l.busyRemoteCount >= 2 && 3*l.busyRemoteCount >= 2*l.remoteCount
+	count, busyCount := l.countSendingLinks()
+	return busyCount >= 2 && 3*busyCount >= 2*count
 }
 
 // isBlocked reports whether more data would only wait in the send queues, which are not fair between firms.
@@ -164,8 +176,8 @@ func (m *Mempool) findFreeTrees(topology *overlay.Topology) (free overlay.TreeSe
 		}
 	}
 	// Paused or faulty roots can be most of one tree's, so only the links of all trees show the uplink.
-	all := m.countBusyLinks(allRoots, transport.Mempool)
-	isUplinkBusy := all.busyRemoteCount >= 2 && 2*all.busyRemoteCount > all.remoteCount
+	count, busyCount := m.countBusyLinks(allRoots, transport.Mempool).countSendingLinks()
+	isUplinkBusy := busyCount >= 2 && 2*busyCount > count
 	if isUplinkBusy {
 		pacer.drainEndTime = m.getNow() + maxDrainTime
 	}

@@ -16,6 +16,9 @@ func TestPausedPeersAreNoEvidenceOfASlowUplink(t *testing.T) {
 		"the only remote peer":         {busyLinks{count: 4, busyCount: 1, remoteCount: 1, busyRemoteCount: 1}, false, false},
 		"half of the remote peers":     {busyLinks{count: 8, busyCount: 3, remoteCount: 6, busyRemoteCount: 3}, false, false},
 		"two thirds of them":           {busyLinks{count: 8, busyCount: 4, remoteCount: 6, busyRemoteCount: 4}, true, true},
+		"two thirds, which are paused": {busyLinks{count: 8, busyCount: 4, remoteCount: 6, busyRemoteCount: 4, stalledCount: 4}, false, false},
+		"a paused and four busy ones":  {busyLinks{count: 8, busyCount: 5, remoteCount: 6, busyRemoteCount: 5, stalledCount: 1}, true, true},
+		"all, which are paused":        {busyLinks{count: 8, busyCount: 6, remoteCount: 6, busyRemoteCount: 6, stalledCount: 6}, true, true},
 	} {
 		if test.links.isBlocked() != test.isBlocked || test.links.isUplinkBusy() != test.isUplinkBusy {
 			t.Errorf("%s: isBlocked = %v, isUplinkBusy = %v", name, test.links.isBlocked(), test.links.isUplinkBusy())

@@ -12,7 +12,10 @@ const (
 	slowStartRoundTrips, minSlowStartTime = 3, 100 * time.Millisecond
 )
 
-var _ transport.QueueingNetwork = (*Network)(nil)
+var (
+	_ transport.QueueingNetwork = (*Network)(nil)
+	_ transport.StallingNetwork = (*Network)(nil)
+)
 
 // GetQueueTime implements transport.QueueingNetwork. The sockets of one slow uplink can hide seconds of data, so the wait in the kernel
 // counts too. While the kernel has nothing to send, a message waits for a processor and not for the link, and that does not count.
@@ -37,6 +40,17 @@ func (n *Network) GetQueueTime(peer transport.PeerID, channel transport.Channel)
 	return max(queueTime, link.getKernelQueueTime())
 }
 
+// IsLinkStalled implements transport.StallingNetwork, as of the last GetQueueTime for peer.
+func (n *Network) IsLinkStalled(peer transport.PeerID) bool {
+	link := n.getLink(peer)
+	if link == nil {
+		return false
+	}
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	return link.kernelQueue.isStalled()
+}
+
 // kernelQueue follows the written bytes that the kernel has not sent. Its times count from processStartTime.
 type kernelQueue struct {
 	// The first markedBytes had been written by markTime, and sentBytes had left at readTime. The mark moves once it has left.
@@ -44,6 +58,8 @@ type kernelQueue struct {
 	markTime, readTime     time.Duration
 	// lastWaitTime is what the previous mark was seen to wait. A new mark is young, but the bytes before it wait as long.
 	lastWaitTime time.Duration
+	// progressTime is the last readTime at which bytes had left, or none had been waiting.
+	progressTime time.Duration
 }
 
 // readKernelQueue requires l.mutex. It makes no system call for an idle link.
@@ -60,6 +76,9 @@ func (l *link) readKernelQueue(now time.Duration) {
 // addSample takes the state of the socket at now, whose latest message was queued at sendTime.
 func (k *kernelQueue) addSample(now time.Duration, writtenBytes int64, unsentBytes int, sendTime time.Duration) {
 	sentBytes := writtenBytes - int64(unsentBytes)
+	if sentBytes > k.sentBytes || !k.hasUnsentBytes() {
+		k.progressTime = now
+	}
 	if sentBytes >= k.markedBytes {
 		if k.lastWaitTime = 0; k.hasUnsentBytes() && now < k.readTime+minSlowStartTime {
 			k.lastWaitTime = k.readTime - k.markTime
@@ -70,6 +89,10 @@ func (k *kernelQueue) addSample(now time.Duration, writtenBytes int64, unsentByt
 }
 
 func (k *kernelQueue) hasUnsentBytes() bool { return k.sentBytes < k.markedBytes }
+
+func (k *kernelQueue) isStalled() bool {
+	return k.hasUnsentBytes() && k.readTime >= k.progressTime+maxUnsentTime
+}
 
 // getWaitTime returns how long the unsent bytes wait.
 func (k *kernelQueue) getWaitTime(now time.Duration) time.Duration {

@@ -19,3 +19,18 @@ func TestWaitInTheKernelDoesNotRestartWithEachMark(t *testing.T) {
 		t.Error("an empty socket has a wait")
 	}
 }
+
+func TestOnlyASocketThatSendsNothingIsStalled(t *testing.T) {
+	var kernel kernelQueue
+	// After an idle minute, the socket sends one byte in each half of maxUnsentTime.
+	now := time.Minute
+	for sentBytes := range 10 {
+		now += maxUnsentTime / 2
+		if kernel.addSample(now, 1000, 1000-sentBytes, time.Minute); kernel.isStalled() {
+			t.Fatalf("the socket is stalled after it has sent %d bytes", sentBytes)
+		}
+	}
+	if kernel.addSample(now+maxUnsentTime, 1000, 991, time.Minute); !kernel.isStalled() {
+		t.Errorf("the socket is not stalled after %v without progress", maxUnsentTime)
+	}
+}

@@ -90,4 +90,7 @@ func TestQueueTimeCountsTheWaitForTheLinkAndNotForTheWriter(t *testing.T) {
 		t.Errorf("the queue time is %v behind unsent bytes, expected at least 1 s", queueTime)
 	}
 	waitUntil(t, "a channel with an empty queue shows the wait in the kernel", func() bool { return network.GetQueueTime(transport.PeerID{}, transport.Mempool) > 0 })
+	waitUntil(t, "the link is stalled", func() bool {
+		return network.GetQueueTime(transport.PeerID{}, transport.Mempool) > 0 && network.IsLinkStalled(transport.PeerID{})
+	})
 }
