@@ -366,6 +366,10 @@ func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 		if work, e.work = work+e.work, 0; leaves[0].Status == types.StatusQueueFull {
 			// The batch has executed without an effect. It counts as replaced, in case the leaves are those of another one.
 			e.isQueueFull, e.isReplaceable, e.replacedRows, rechecks = true, true, append(e.replacedRows, e.signedRows), append(rechecks, e)
+		} else if index := slices.IndexFunc(leaves, isDuplicateOutcome); index >= 0 && isOwnBatch && e.isCosigned() {
+			// A batch executes once, and a draft is not signed again. So it has failed for good, unless the check shows a repeat.
+			e.refusal = fmt.Errorf("%w: %q of the draft, or too many of its lookalikes; its firms must sign a new draft", ErrReferenceUsed, leaves[index].GetReference())
+			e.requiredHeight, rechecks = outcomes.Confirmation.GetHeight(), append(rechecks, e)
 		} else if hasUnusedReference(leaves) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
@@ -385,6 +389,10 @@ func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 	d.queue.commits.activeWork.Add(-work)
 	d.releaseCapacity(finishedRowCount)
 	return rechecks
+}
+
+func isDuplicateOutcome(leaf types.Outcome) bool {
+	return leaf.Status == types.StatusDuplicateReference
 }
 
 func hasUnusedReference(leaves []types.Outcome) bool {

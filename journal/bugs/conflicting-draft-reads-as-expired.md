@@ -1,0 +1,7 @@
+# A draft whose other firm had used its reference waited a window, and read as expired
+
+- **Found by** a model tester of the SDK, by reading.
+- **Symptom.** `SubmitDraft` returned after the reference window, which is two minutes by default, with `ErrExpired`.
+- **Cause.** The submitter sees only its own index. A duplicate that this lacks was taken for too many lookalikes, which a new signing outlasts.
+- **Fix.** A batch executes once, and a draft is never signed again. Once its own salts show a duplicate, and the own index no repeat, it is refused with `ErrReferenceUsed` and that reference.
+- **Test.** `TestDraftWhoseOtherFirmHasUsedItsReferenceIsRefusedAsAConflict`.
