@@ -23,7 +23,7 @@ type Options struct {
 	// MaxPending bounds the rows without a result; Submit blocks beyond it (default 524,288).
 	MaxPending int
 	// Timeout bounds a read, and the wait for a row's result, which is then StatusUnknown (default:
-	// one reference window plus one minute). For a repeat, it starts again while the receipts ahead of it arrive.
+	// one reference window plus one minute). For a repeat, it starts again while the receipts ahead of it arrive, and for the lookup of its end.
 	Timeout time.Duration
 	// HedgeDelay is the least silence after which a request also goes to another node (default 100 ms).
 	// The client raises it to four times the mean response time.

@@ -142,6 +142,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The desk's commands](desk-commands.md)
 - [The gateway and external keys](gateway.md)
 - [What the gateway may claim about a message](gateway-answers.md)
+- [Leads in the gateway, the commands and the SDK](client-leads.md)
 - [Defaults that a warning covered](defaults.md)
 - [Fault injection, diagnosis and payment files](tooling.md)
 

@@ -9,9 +9,15 @@ public class Pay {
             .header("Authorization", "Bearer " + System.getenv("GATEWAY_TOKEN")).header("Content-Type", "application/xml")
             .POST(HttpRequest.BodyPublishers.ofFile(Path.of(arguments[0]))).build();
         var client = HttpClient.newHttpClient();
-        String report;
-        while ((report = client.send(request, HttpResponse.BodyHandlers.ofString()).body()).contains("<TxSts>PDNG<")) {
-            Thread.sleep(1000);
+        String report = null;
+        while (report == null || report.contains("<TxSts>PDNG<")) {
+            try {
+                var response = client.send(request, HttpResponse.BodyHandlers.ofString());
+                report = response.statusCode() == 503 ? null : response.body();
+            } catch (java.io.IOException error) {
+                System.err.println(error); // After 503 or a lost connection, the same message is sent again.
+            }
+            Thread.sleep(report == null || report.contains("<TxSts>PDNG<") ? 1000 : 0);
         }
         System.out.println(report);
         System.exit(report.contains("<TxSts>ACCC<") && !report.contains("<TxSts>RJCT<") ? 0 : 1);

@@ -50,6 +50,7 @@ func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
 	// The records of the earlier chain are stored again, and decide no payment's status.
 	g.expectAnswer(path, intermediaryPayment, "<TxSts>ACCC<")
 	g.expectAnswer(path, waitingPayment, "waiting for funds")
+	g.expectAnswer(path, formatCancellation(formatOriginal(waitingUETR, formatMessageID("MSG-2"))), "<Prtry>other_payment<")
 	g.expectAnswer(path, formatCancellation(formatOriginal(waitingUETR, formatMessageID("MSG-1"))), "<TxCxlSts>ACCR<")
 	g.expectAnswer(path, formatStatusRequest(formatOriginal(failedUETR, "")), "<TxSts>RJCT<", "AM04")
 	g.expectAnswer(path, formatCancellation(formatOriginal(gatewaySampleUETR, terms)), "<TxCxlSts>RJCR<", "<Prtry>settled<")

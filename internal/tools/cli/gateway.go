@@ -109,12 +109,16 @@ func (r *gatewayRun) openConfig() (config gateway.Config, err error) {
 	if err != nil {
 		return config, err
 	}
+	if minTime := 2 * clientConfig.Genesis.Parameters.GetBlockInterval(); r.queueTime > 0 && r.queueTime < minTime {
+		return config, fmt.Errorf("--queue-time is %s, expected at least two block intervals, %s; even a funded payment would expire", r.queueTime, minTime)
+	}
 	key, err := selectFirmKey(clientConfig.Keys, r.firm)
 	if err != nil {
 		return config, err
 	}
 	config.Genesis, config.Firm, config.Key, clientConfig.Keys = clientConfig.Genesis, key.Firm, key.PrivateKey, []client.FirmKey{key}
-	config.Client, err = client.New(clientConfig, client.Options{Timeout: config.Timeout})
+	// The client's timeout ends first, because only its result has the cause.
+	config.Client, err = client.New(clientConfig, client.Options{Timeout: config.Timeout - min(config.Timeout/10, time.Second)})
 	return config, err
 }
 

@@ -61,6 +61,7 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 	case iso20022.PaymentPurpose:
 		results, err := g.settleMessage(ctx, message)
 		if err != nil {
+			g.metrics.recordFailure(err, len(message.Transactions))
 			return response{}, err
 		}
 		for index := range results {

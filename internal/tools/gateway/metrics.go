@@ -37,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		ConstLabels: prometheus.Labels{"version": build.Version, "commit": build.Commit, "go_version": build.GoVersion},
 	}).Set(1)
 	m := &metrics{
-		payments: factory.NewCounterVec(prometheus.CounterOpts{Name: "zuvaro_gateway_payments_total", Help: "Payments submitted and answered, by status, without repeats."}, []string{"status"}),
+		payments: factory.NewCounterVec(prometheus.CounterOpts{Name: "zuvaro_gateway_payments_total", Help: "Payments answered, by status, without repeats. Those that got HTTP 503 for want of the ledger are unknown."}, []string{"status"}),
 		repeats:  factory.NewCounter(prometheus.CounterOpts{Name: "zuvaro_gateway_repeats_total", Help: "Payments answered with the outcome of an earlier submission."}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{Name: "zuvaro_gateway_requests_total", Help: "Requests answered, by route and HTTP status code."}, []string{"route", "code"}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -64,5 +64,12 @@ func (m *metrics) recordResult(result *client.Result) {
 		m.repeats.Inc()
 	} else {
 		m.payments.WithLabelValues(result.Status).Inc()
+	}
+}
+
+// recordFailure counts the payments of a request as unknown, unless err refuses them.
+func (m *metrics) recordFailure(err error, paymentCount int) {
+	if !isBadRequest(err) {
+		m.payments.WithLabelValues(client.StatusUnknown).Add(float64(paymentCount))
 	}
 }

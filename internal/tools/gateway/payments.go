@@ -143,6 +143,8 @@ func newPaymentResponse(reference string, result client.Result) response {
 		if report.Detail = "an action or a posted instruction has the reference"; result.IsOpen() {
 			statusCode = http.StatusAccepted
 		}
+	case outcome.Kind != types.TransferOutcome || outcome.Transfer.Options.GetFields().TradeID != "": // It is only the first of several.
+		report.Position, report.Detail = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index}), "a cycle or a trade has the reference"
 	default:
 		transfer := &outcome.Transfer
 		report.Position = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index})
@@ -172,6 +174,7 @@ func (g *gateway) handlePayment(request *exchange) (response, error) {
 		return []types.Transfer{transfer}, err
 	})
 	if err != nil {
+		g.metrics.recordFailure(err, 1)
 		return response{}, err
 	}
 	result := g.settleTransfers(request.Context(), transfers, false)[0]
