@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -125,6 +126,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(payload)
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzzbounds.Enforce(t, len(payload))
 		if value, err := Decode(payload); err == nil {
 			if encoded, err := Encode(value); err != nil || !bytes.Equal(encoded, payload) || GetRoles(payload) == 0 {
 				t.Fatalf("%v has a second encoding, or fails with %v", value, err)
@@ -140,6 +142,7 @@ func FuzzDecodeFile(f *testing.F) {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if enact, err := DecodeFile(data); err == nil {
 			payload, _ := Encode(enact)
 			if _, err := Decode(payload); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -105,6 +106,7 @@ func FuzzDecodeDraft(f *testing.F) {
 	key := proofchain.GetFirmKey(0).GetPublicKey().String()
 	f.Add([]byte(`{"format":"zuvaro-draft","version":1,"body":"010300000000000000010100` + "00" + key + `016100","signatures":{}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if draft, err := client.DecodeDraft(data); err == nil {
 			if _, err := client.DecodeDraft(draft.Encode()); err != nil {
 				t.Error(err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 )
 
 var (
@@ -80,6 +81,7 @@ func FuzzVerifyToken(f *testing.F) {
 	f.Add(signTestToken(f))
 	f.Add("")
 	f.Fuzz(func(t *testing.T, token string) {
+		fuzzbounds.Enforce(t, len(token))
 		if claims, key, err := VerifyToken(token); err == nil && key == testKey.GetPublicKey() && claims != testClaims {
 			t.Fatalf("VerifyToken accepted unsigned claims %+v", claims)
 		}

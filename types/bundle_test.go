@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -29,6 +30,7 @@ func FuzzBundle(f *testing.F) {
 	_, sample := newSampleBundle()
 	f.Add(sample.Bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		bundle, err := types.DecodeBundle(data)
 		if err != nil || bundle.IsLegacy() {
 			return

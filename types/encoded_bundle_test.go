@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -74,7 +75,10 @@ func checkPartHash(t *testing.T, data []byte) types.Hash {
 
 func FuzzPartHash(f *testing.F) {
 	f.Add(newSampleSlice().Bytes)
-	f.Fuzz(func(t *testing.T, data []byte) { checkPartHash(t, data) })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
+		checkPartHash(t, data)
+	})
 }
 
 func TestEveryDamagedSliceHasItsOwnHash(t *testing.T) {

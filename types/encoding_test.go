@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -34,6 +35,7 @@ func fuzzRoundTrip[T interface{ AppendTo([]byte) []byte }](f *testing.F, sample 
 	f.Add(encoded)
 	f.Add(encoded[:len(encoded)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if value, err := codec.Decode(data, read); err == nil && !bytes.Equal(value.AppendTo(nil), data) {
 			t.Fatalf("%x is accepted but is not canonical", data)
 		}
@@ -61,6 +63,7 @@ func FuzzBatch(f *testing.F) {
 		f.Add(batch.Bytes)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if batch, err := types.DecodeBatch(data); err == nil && crypto.HashBytes(batch.Encode()) != batch.ID {
 			t.Fatalf("%x is accepted but is not canonical", data)
 		}
@@ -71,6 +74,7 @@ func FuzzGenesis(f *testing.F) {
 	fixture, _ := newSampleBlock()
 	f.Add(chaintest.Must(json.Marshal(fixture.Genesis)))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if genesis, err := types.DecodeGenesis(data); err == nil {
 			if again, err := types.DecodeGenesis(chaintest.Must(json.Marshal(genesis))); err != nil || again.GetChainID() != genesis.GetChainID() {
 				t.Fatalf("genesis does not survive a round trip: %v", err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -64,6 +65,7 @@ func FuzzOutcome(f *testing.F) {
 	sample.Status, sample.GroupSize = types.StatusSettled, 300
 	f.Add(sample.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if outcome, err := types.DecodeOutcome(data); err == nil && !bytes.Equal(outcome.AppendTo(nil), data) {
 			t.Fatalf("%x is accepted but is not canonical", data)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 )
 
 // checkCommonRow reports whether readCommonRow accepts data, and then requires the result of readFields.
@@ -51,7 +52,10 @@ func TestCommonRowsDecodeAsAllOthersDo(t *testing.T) {
 
 func FuzzCommonRow(f *testing.F) {
 	f.Add([]byte("\x01\x82\x01\x03\x03USD\x02\x09reference" + strings.Repeat("s", signatureSize)))
-	f.Fuzz(func(t *testing.T, data []byte) { checkCommonRow(t, data) })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
+		checkCommonRow(t, data)
+	})
 }
 
 func TestWorkWeighsReferencesThatFoldByTable(t *testing.T) {

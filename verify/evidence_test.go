@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofvectors"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -104,7 +105,10 @@ func FuzzCheckEvidenceFile(f *testing.F) {
 	f.Add(readEvidenceVector(f, "culprits_named/unaltered.json"))
 	f.Add(readEvidenceVector(f, "fork_unattributed/broken-parent-link.json"))
 	f.Add(readEvidenceVector(f, "invalid/rogue-key.json"))
-	f.Fuzz(func(t *testing.T, data []byte) { requireOnlyRealCulprits(t, verify.CheckProofs(anchor, data)) })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
+		requireOnlyRealCulprits(t, verify.CheckProofs(anchor, data))
+	})
 }
 
 // newHonestStatements returns everything that one validator may sign on a random chain: any value in

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofvectors"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -172,6 +173,7 @@ func FuzzOnlyTheSignedOutcomeVerifies(f *testing.F) {
 	f.Add(original)
 	f.Add(readProofVector(f, "valid/commit-first-height-of-epoch.json"))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		verdict := verify.CheckProofs(anchor, data)
 		if verdict.Outcome != nil && verdict.Height == expected.Height && *verdict.Outcome != *expected.Outcome {
 			t.Errorf("outcome %+v verifies", verdict.Outcome)
@@ -183,6 +185,7 @@ func FuzzDecodeAnchor(f *testing.F) {
 	f.Add(readProofVector(f, proofvectors.GenesisName))
 	f.Add(readProofVector(f, proofvectors.CheckpointName))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if anchor, err := verify.DecodeAnchor(data, types.BLSScheme{}); err == nil {
 			if _, err := anchor.NewLightClient().GetValidators(anchor.GetEpochLength().GetFirstHeight(anchor.GetEpoch())); err != nil {
 				t.Error(err)
@@ -200,6 +203,7 @@ func FuzzWireEncodingsAreCanonical(f *testing.F) {
 		f.Add(value.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		requireCanonical := func(value wireValue, err error) {
 			if err == nil && !bytes.Equal(value.AppendTo(nil), data) {
 				t.Errorf("%T has a second encoding %x", value, data)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -176,6 +177,7 @@ func FuzzDecodeReceiptSet(f *testing.F) {
 	fixture := newSetFixture(nil)
 	f.Add(fixture.encodeSet(nil, types.Position{Height: 3, Index: 1}))
 	f.Fuzz(func(t *testing.T, content []byte) {
+		fuzzbounds.Enforce(t, len(content))
 		set, err := verify.DecodeReceiptSet(content)
 		if err != nil {
 			return

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 )
 
 type item struct{ text string }
@@ -62,6 +64,7 @@ func TestOnlyTheCanonicalEncodingDecodes(t *testing.T) {
 func FuzzDecodedBytesEncodeAlike(f *testing.F) {
 	f.Add(record{&item{"a"}, []item{{"bc"}}}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if decoded, err := Decode(data, readRecord); err == nil && !bytes.Equal(decoded.encode(), data) {
 			t.Errorf("%x encodes again as %x", data, decoded.encode())
 		}
@@ -82,6 +85,7 @@ func FuzzReadUvarintAcceptsExactlyTheMinimalEncoding(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		expected, length := binary.Uvarint(data)
 		isMinimal := length > 0 && length == len(binary.AppendUvarint(nil, expected))
 		reader := NewReader(data)

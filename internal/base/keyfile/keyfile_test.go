@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 )
 
 func TestKeyFileIsReadOnlyAsWritten(t *testing.T) {
@@ -50,6 +51,7 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte(`{"version":1,"kind":"ed25519","seed":"` + strings.Repeat("ab", 32) + `"}`))
 	f.Add([]byte(`{"version":1,"kind":"ed25519","seed":"abab"}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
+		fuzzbounds.Enforce(t, len(text))
 		path := filepath.Join(t.TempDir(), "node.key")
 		if err := os.WriteFile(path, text, 0o600); err != nil {
 			t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
@@ -186,6 +187,7 @@ func TestTextThatIsLongerThanAnyReferenceIsNotSearched(t *testing.T) {
 func FuzzListOriginals(f *testing.F) {
 	f.Add("[paid] 2.led \xff")
 	f.Fuzz(func(t *testing.T, reference string) {
+		fuzzbounds.Enforce(t, len(reference))
 		for _, original := range new(lookalike.OriginalFinder).ListOriginals(reference) {
 			if lookalike.Fold(original) == lookalike.Fold(reference) {
 				t.Errorf("%q has its own lookalike %q as an original", reference, original)

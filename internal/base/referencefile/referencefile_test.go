@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -111,7 +112,8 @@ func FuzzDecode(f *testing.F) {
 	builder.Add(types.ReferenceQuery{Reference: "first"}, newUse(1))
 	f.Add(builder.Encode())
 	f.Add([]byte{})
-	f.Fuzz(func(_ *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if file, err := decodeTrusted(data); err == nil {
 			_ = file.CheckUnused(types.ReferenceQuery{Reference: "first", Terms: 2})
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -70,6 +71,7 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(encodeSnapshot(f, state))
 	f.Add(encodeSnapshot(f, fixture.NewState()))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if restored, err := chain.ReadSnapshot(fixture.Genesis, bytes.NewReader(data), modelscheme.Scheme{}); err == nil {
 			requireEqual(t, "equality of the snapshots", bytes.Equal(encodeSnapshot(t, restored), data), true)
 		}
@@ -84,9 +86,14 @@ func FuzzDecodeResults(f *testing.F) {
 		c.signAction(getSigner(0), &action.PostInstruction{Rows: newExchange(1).Rows, Deadline: c.Genesis.Time + 1, TradeID: "T", Counterparty: 1}))
 	f.Add(result.Results.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if decoded, err := ledger.DecodeResults(result.Block, data); err == nil {
-			requireEqual(t, "equality of the encodings", bytes.Equal(decoded.Encode(), data), true)
-			requireEqual(t, "equality of the roots", decoded.GetRoot() == result.Results.GetRoot(), bytes.Equal(result.Results.Encode(), data))
+			// Decoding corrects the division of results without the prefix of protocol 5, and a node stores their new encoding.
+			stored := decoded.Encode()
+			requireEqual(t, "equality of the encodings", bytes.Equal(stored, data) || data[0] != result.Results.Encode()[0], true)
+			again := chaintest.Must(ledger.DecodeResults(result.Block, stored))
+			requireEqual(t, "stability of the stored results", bytes.Equal(again.Encode(), stored) && again.GetRoot() == decoded.GetRoot(), true)
+			requireEqual(t, "equality of the roots", decoded.GetRoot() == result.Results.GetRoot(), bytes.Equal(result.Results.Encode(), stored))
 		} else {
 			requireError(t, err, types.ErrMalformed)
 		}

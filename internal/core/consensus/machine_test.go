@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -276,6 +277,7 @@ func FuzzMessage(f *testing.F) {
 		f.Add(message.Encode())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		message, err := consensus.DecodeMessage(data)
 		if err != nil {
 			return
@@ -296,6 +298,7 @@ func FuzzVotingState(f *testing.F) {
 	f.Add(state.Encode())
 	f.Add(append(append([]byte{2}, state.Encode()[1:]...), 0)) // Version 2 without a jump.
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if state, err := consensus.DecodeVotingState(data); err == nil && !bytes.Equal(state.Encode(), data) {
 			t.Fatalf("%x is accepted but is not canonical", data)
 		}

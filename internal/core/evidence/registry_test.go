@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -235,6 +236,7 @@ func FuzzDecodeRegistry(f *testing.F) {
 	f.Add(NewRegistry().Encode())
 	f.Add(newBusyChain(f, func(*testChain, []types.Evidence) {}).registry.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if registry, err := DecodeRegistry(data); err == nil && !bytes.Equal(registry.Encode(), data) {
 			t.Error("the registry has a second encoding")
 		}

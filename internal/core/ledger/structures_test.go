@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -100,6 +101,7 @@ func FuzzReadAccountsFile(f *testing.F) {
 	}
 	f.Add(file.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if accounts, _, err := ReadAccountsFile(bytes.NewReader(data)); err == nil && len(accounts)*accountRecordSize > len(data) {
 			t.Fatalf("%d bytes give %d accounts", len(data), len(accounts))
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
@@ -385,6 +386,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		f.Add(encodeMessage(seed))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzzbounds.Enforce(t, len(payload))
 		if decoded, err := decodeMessage(payload); err == nil && !bytes.Equal(encodeMessage(decoded), payload) {
 			t.Fatalf("message %x is not canonical", payload)
 		}
@@ -397,6 +399,7 @@ func FuzzReadProvenBlock(f *testing.F) {
 	proof.commit.Header = block.Header
 	f.Add(block.AppendTo(proof.appendTo(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		if proven, err := codec.Decode(data, readProvenBlock); err == nil && !bytes.Equal(proven.block.AppendTo(proven.appendTo(nil)), data) {
 			t.Fatalf("block object %x is not canonical", data)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -230,6 +231,7 @@ func FuzzHandleMessage(f *testing.F) {
 		partRequests: []partRequest{{}}, partResponses: []partResponse{{hash: types.Hash{1}, body: body{data: []byte{1}}}},
 	}).encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzzbounds.Enforce(t, len(payload))
 		cluster := newCluster(t, 2, simnet.NewLocalTopology())
 		for index, node := range cluster.nodes {
 			node.Fetch(1, []types.Hash{{1}}, nil, 0)

@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -160,6 +161,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		Preview: []types.Evidence{{First: statement, Second: statement}}, Forwarded: []types.EvidenceStatement{statement}, ResyncAge: time.Second,
 	}).Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzzbounds.Enforce(t, len(payload))
 		if message, err := evidencenet.DecodeMessage(payload); err == nil && !bytes.Equal(message.Encode(), payload) {
 			t.Error("the message has a second encoding")
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -93,6 +94,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Add(message{detailedVersion, 7, true, State{100, false, MissingKey, true, 0}, 1 << 40}.encode())
 	f.Add(message{surveyVersion, 7, true, State{100, false, MissingKey, true, 200}, 1 << 40}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzzbounds.Enforce(t, len(payload))
 		if decoded, err := decodeMessage(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
 			t.Errorf("%x is not the canonical encoding of %+v", payload, decoded)
 		}

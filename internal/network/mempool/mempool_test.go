@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -231,6 +232,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(payload)
 	f.Add(payload[:len(payload)-1])
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		fuzzbounds.Enforce(t, len(payload))
 		cluster := newCluster(t, 1, 0)
 		cluster.nodes[0].HandleMessage(transport.PeerID{9}, payload)
 		if invalid := signatures.NewVerifier(testChainID).VerifyBundles(cluster.buildBlock()); invalid != nil {

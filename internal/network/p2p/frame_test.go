@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 )
 
 const testMaxMessageBytes = 4 * maxPreallocatedBytes
@@ -49,6 +50,7 @@ func FuzzFrameReader(f *testing.F) {
 	f.Add(encodeFrames(transport.Consensus, []byte("vote")))
 	f.Add(encodeFrames(transport.Evidence, make([]byte, maxFragmentBytes+1)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		fuzzbounds.Enforce(t, len(encoded))
 		for reader, remainingBytes := newTestReader(encoded), len(encoded); ; {
 			channel, payload, err := reader.readMessage()
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
@@ -88,6 +89,7 @@ func FuzzPlainJSONIsReadAsByProtojson(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		for _, message := range []proto.Message{new(zuvarov1.CheckReferencesRequest), new(zuvarov1.SubmitBatchesRequest), new(zuvarov1.ListAccountsRequest)} {
 			if expected := proto.Clone(message); readPlainJSON(data, message.ProtoReflect()) {
 				if err := protojson.Unmarshal(data, expected); err != nil || !proto.Equal(message, expected) {

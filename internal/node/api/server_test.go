@@ -21,6 +21,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 )
@@ -72,6 +73,7 @@ func FuzzJSONRequestCausesNoServerError(f *testing.F) {
 	node := startTestNode(f, func(_ *testNode, d *Dependencies) { d.CatchUpTimeout = time.Millisecond })
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "a")))
 	f.Fuzz(func(t *testing.T, body string) {
+		fuzzbounds.Enforce(t, len(body))
 		client := &testNode{Fixture: node.Fixture, t: t, url: node.url}
 		for _, procedure := range procedures {
 			if statusCode, _, response := client.postJSON(procedure, body, client.signAuditorToken()); statusCode == http.StatusInternalServerError {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 )
 
 func loadText(t *testing.T, text string, overrides ...string) (Config, error) {
@@ -95,7 +97,8 @@ func TestDurationNeedsAUnit(t *testing.T) {
 func FuzzDecodeText(f *testing.F) {
 	f.Add([]byte("name = 'v000'\n[api]\nlisten_address = '127.0.0.1:1'\n"))
 	f.Add([]byte("[peer.address_overrides.a.b]\nc = 1"))
-	f.Fuzz(func(_ *testing.T, text []byte) {
+	f.Fuzz(func(t *testing.T, text []byte) {
+		fuzzbounds.Enforce(t, len(text))
 		config := NewDefault()
 		if decodeText(text, &config) == nil {
 			_ = config.Validate()

@@ -17,6 +17,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -202,6 +203,7 @@ func FuzzDecodeObjects(f *testing.F) {
 	f.Add(chaintest.Must(readStoredEntry(n.store, 23)).appendTo(nil))
 	f.Add(append([]byte{formatVersion, 0, 0, 0, 0, 0, 0, 0, 21, 0, 0, 0, 10}, make([]byte, 36)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		_, _ = decodeManifest(data, n.ChainID)
 		if decoded, err := codec.Decode(data, readEntry); err == nil {
 			if !bytes.Equal(decoded.appendTo(nil), data) {

@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -217,6 +218,7 @@ func FuzzOpenSegment(f *testing.F) {
 	f.Add(data[:len(data)/2])
 	f.Add(data[100:])
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		clone := fileSystem.Clone()
 		requireNoError(t, vfs.WriteFileAtomically(clone, path, data))
 		store := openStore(t, clone, 0)
@@ -234,6 +236,7 @@ func FuzzDecodeRecordPayloads(f *testing.F) {
 	f.Add((&storedBlock{manifest: committed.Block.GetManifest(), sliceLocations: make([]location, 2)}).encode())
 	f.Add(storedConfirm{height: 2, aggregate: *committed.Confirm}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzbounds.Enforce(t, len(data))
 		requireCanonical(t, data, readCheckpoint, (*logState).encodeCheckpoint)
 		requireCanonical(t, data, readStoredCommit, (*storedCommit).encode)
 		requireCanonical(t, data, readStoredBlock, (*storedBlock).encode)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -176,6 +177,7 @@ func FuzzReadMessage(f *testing.F) {
 	f.Add(addToHeader("<CtrlSum>1250</CtrlSum>"))
 	f.Add(sampleReturn)
 	f.Fuzz(func(t *testing.T, text string) {
+		fuzzbounds.Enforce(t, len(text))
 		transfers, _ := readTransfers(text)
 		for _, transfer := range transfers {
 			if uetr, _ := findUETR(transfer.Reference); uetr == "" || transfer.Validate() != nil {

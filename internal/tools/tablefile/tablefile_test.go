@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/fuzzbounds"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -191,6 +192,7 @@ func FuzzReadPayments(f *testing.F) {
 	}
 	f.Add("account,firm,asset,balance,validator,power\n1,a,USD,1,v,1\n")
 	f.Fuzz(func(t *testing.T, text string) {
+		fuzzbounds.Enforce(t, len(text))
 		_, _ = ReadAccounts(strings.NewReader(text), testOptions)
 		_, _ = ReadValidators(strings.NewReader(text), testOptions)
 		transfers, err := readTransfers(text, testOptions)
