@@ -135,6 +135,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [An SDK that survives `go mod vendor`](portable-sdk.md)
 - [Reads that one firm cannot falsify](read-quorum.md)
 - [One arbiter for all API callers](api-shares.md)
+- [Leads in the API, the decoders and the limits](api-leads.md)
 - [A feed of 250,000 entries a second](feed-throughput.md)
 - [The feed's cursor follows an acknowledgment](acknowledged-feed.md)
 - [Payment files: a declared layout](declared-file-layout.md)

@@ -24,7 +24,8 @@ the library's addition branches. The library's multiplication is assembly withou
 so the point starts with a random Z. The operand of the final inversion is masked too. A review by reading and disassembly found that a zero digit selected the constant point at infinity, which that branch
 could reveal; the digits are now 1 to 16.
 
-Deriving the key takes variable time, once for each start of a process. **No timing test was run**: the claim rests on reading the code.
+Deriving the key takes variable time, once for each start of a process. One timing test compared 100,000 multiplications, in random order, by the scalar 2^240 or by a random one, without the slowest fifth.
+Welch's t was -0.9 and 0.0, and 1.6 with the portable field arithmetic; the library's own multiplication, as a control, gave -200 to -395. That was on a busy x86-64 machine, and shows no leak above about 0.1%. It does not cover caches or other processors.
 
 Lowest and median microseconds of 12 short runs of `go test ./crypto -bench BLS -cpu 1`, in two alternating series:
 
