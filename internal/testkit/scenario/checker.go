@@ -157,13 +157,7 @@ func (r *run) findCommitHeights(node int) (map[offense]types.Height, error) {
 // checkCommitted waits until node has committed all of expected. The last must be committed within the
 // deadline after seenHeight, the height being decided when an honest node could first pass it on.
 func (r *run) checkCommitted(name string, node int, seenHeight types.Height, expected []offense) (lastHeight types.Height, err error) {
-	return r.checkEachCommitted(name, node, expected, func(offense) types.Height { return seenHeight })
-}
-
-// checkEachCommitted is checkCommitted with a seenHeight for each offense.
-func (r *run) checkEachCommitted(name string, node int, expected []offense, getSeenHeight func(offense) types.Height) (lastHeight types.Height, err error) {
 	var missing []offense
-	var maxDelay types.Height
 	err = r.waitUntil(name+" is committed", func() (bool, error) {
 		tip, err := r.getHeight(node)
 		if err != nil {
@@ -171,23 +165,23 @@ func (r *run) checkEachCommitted(name string, node int, expected []offense, getS
 		}
 		heights, err := r.findCommitHeights(node)
 		missing = slices.DeleteFunc(slices.Clone(expected), func(identity offense) bool {
-			lastHeight, maxDelay = max(lastHeight, heights[identity]), max(maxDelay, heights[identity]-min(heights[identity], getSeenHeight(identity)))
+			lastHeight = max(lastHeight, heights[identity])
 			return heights[identity] > 0
 		})
 		if err == nil && len(missing) > 0 {
 			err = wait.ForDelay(r.ctx, r.BlockInterval/2)
 		}
 		// The list can trail the tip by a moment.
-		return len(missing) == 0 || slices.ContainsFunc(missing, func(identity offense) bool { return tip > getSeenHeight(identity)+commitDeadline+2 }), err
+		return len(missing) == 0 || tip > seenHeight+commitDeadline+2, err
 	})
 	if err == nil && len(missing) > 0 {
-		err = fmt.Errorf("%s: %d of %d offenses are not committed %d heights after height %d, such as %+v", name, len(missing), len(expected), commitDeadline, getSeenHeight(missing[0]), missing[0])
+		err = fmt.Errorf("%s: %d of %d offenses are not committed %d heights after height %d, such as %+v", name, len(missing), len(expected), commitDeadline, seenHeight, missing[0])
 	}
 	if err != nil {
 		return 0, err
 	}
 	r.logf("%s: %d identities committed by height %d", name, len(expected), lastHeight)
-	r.checkPromise(name+"_commit_heights", float64(maxDelay), commitDeadline)
+	r.checkPromise(name+"_commit_heights", float64(max(lastHeight, seenHeight)-seenHeight), commitDeadline)
 	return lastHeight, nil
 }
 

@@ -3,7 +3,6 @@ package scenario
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -184,29 +183,6 @@ func (r *run) plantConflict(planted *plantedVotes, proof *verify.ProofFile, offe
 	planted.offenses = append(planted.offenses, r.newOffense(r.getName(offender), proof.GetHeight(), types.Equivocation.String()))
 }
 
-// advanceSeenHeights sets the height being decided for each of offenses that none of nodes has verified, so it is never later
-// than the one at which the first of them does. Some conflicts show only once the returning validator has caught up to their height.
-// An error advances nothing.
-func (r *run) advanceSeenHeights(seenHeights map[offense]types.Height, offenses []offense, nodes ...int) {
-	tip, err := r.getHeight(r.getWitness())
-	if err != nil {
-		return
-	}
-	listed := map[offense]types.Height{}
-	for _, node := range nodes {
-		heights, err := r.findCommitHeights(node)
-		if err != nil {
-			return
-		}
-		maps.Copy(listed, heights)
-	}
-	for _, identity := range offenses {
-		if _, isListed := listed[identity]; !isListed {
-			seenHeights[identity] = tip + 1
-		}
-	}
-}
-
 // checkReturn heals the partition, and requires that every planted conflict is proved and committed in time.
 func (r *run) checkReturn(returning int, planted *plantedVotes) error {
 	witness := r.getWitness()
@@ -224,9 +200,7 @@ func (r *run) checkReturn(returning int, planted *plantedVotes) error {
 		return err
 	}
 	var missing []offense
-	seenHeights := map[offense]types.Height{}
 	err = r.waitUntil("every planted conflict is proved", func() (bool, error) {
-		r.advanceSeenHeights(seenHeights, planted.offenses, returning, r.branches[0][1], witness)
 		heights, err := r.findCommitHeights(witness)
 		missing = slices.DeleteFunc(slices.Clone(planted.offenses), func(identity offense) bool {
 			_, isListed := heights[identity]
@@ -238,9 +212,7 @@ func (r *run) checkReturn(returning int, planted *plantedVotes) error {
 		return cmp.Or(err, fmt.Errorf("%d of %d planted conflicts were not proved: %+v", len(missing), len(planted.offenses), missing))
 	}
 	r.checkPromise("conflicts_proved_ms", toMilliseconds(time.Since(healTime)), toMilliseconds(evidenceDeadline))
-	lastHeight, err := r.checkEachCommitted("planted_conflicts", witness, planted.offenses, func(identity offense) types.Height {
-		return max(tip+1, seenHeights[identity])
-	})
+	lastHeight, err := r.checkCommitted("planted_conflicts", witness, tip+1, planted.offenses)
 	if err != nil {
 		return err
 	}
