@@ -26,6 +26,9 @@ type checker struct {
 	heights map[types.Height]*acknowledgedHeight
 	// progress orders the acknowledgements and reads in time.
 	progress timeline
+	// unseenCounts has the number of unresolved rows that each height executed. modelEndHeight is the first such height, or the maximum.
+	unseenCounts   map[types.Height]int
+	modelEndHeight types.Height
 }
 
 // Check compares a record and the audits of the same run with every promise. It returns an error only for
@@ -35,8 +38,9 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	record, unansweredCount := fillMissingAnswers(record)
 	c := &checker{
-		Report: &Report{Violations: map[Promise]*Violations{}, Counts: map[string]int{}}, record: record, genesis: genesis,
+		Report: &Report{Violations: map[Promise]*Violations{}, Counts: map[string]int{"unanswered_submissions": unansweredCount}}, record: record, genesis: genesis,
 		powers: map[string]types.Power{}, references: map[uint32]*referenceHistory{}, heights: map[types.Height]*acknowledgedHeight{},
 	}
 	if c.anchor, err = verify.NewGenesisAnchor(genesis, types.BLSScheme{}); err != nil {
@@ -59,6 +63,7 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	}
 	c.checkAnswers()
 	c.checkOrder()
+	c.attributeUnresolvedRows(audits)
 	c.checkReceipts()
 	c.checkReads()
 	c.checkListings()
@@ -70,11 +75,12 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	c.checkOutages()
 	c.checkEvidence(c.checkDisks(audits), audits)
 	c.measureRecovery(audits)
+	c.checkRecoveryTimes()
 	if len(c.executions) == 0 || len(record.Reads) == 0 || len(audits) == 0 {
 		c.addViolation(CompleteRecord, "%d executions, %d reads and %d audits, expected some of each", len(c.executions), len(record.Reads), len(audits))
 	}
 	for _, description := range record.UnansweredReads {
-		c.addViolation(CompleteRecord, "a read of a target firm has no answer: %s", description)
+		c.addViolation(AvailableReads, "a read after the last fault has no answer: %s", description)
 	}
 	return c.Report, nil
 }

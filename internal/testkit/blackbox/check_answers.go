@@ -16,6 +16,8 @@ type referenceHistory struct {
 	// execution is the submission that was acknowledged first, or nil. The reference is its row rowIndex.
 	execution *Submission
 	rowIndex  int
+	// isUnresolved says that no client knows of an execution, but that one is possible.
+	isUnresolved bool
 }
 
 func (h *referenceHistory) getAnswer() Answer { return h.execution.Answers[h.rowIndex] }
@@ -36,10 +38,18 @@ func (c *checker) checkAnswers() {
 		}
 	}
 	for _, submission := range c.record.Submissions {
+		for rowIndex, row := range submission.Rows {
+			history := c.references[row.ReferenceNumber]
+			if submission.Answers[rowIndex].Status == client.StatusUnknown && history.execution == nil && history.lastDefiniteStart < submission.End {
+				history.isUnresolved = true
+			}
+		}
+	}
+	for _, submission := range c.record.Submissions {
 		number, answer := submission.Rows[0].ReferenceNumber, submission.Answers[0]
 		history := c.references[number]
 		switch {
-		case answer.Status == client.StatusUnknown && history.execution == nil && history.lastDefiniteStart < submission.End:
+		case history.isUnresolved:
 			c.addViolation(CompleteRecord, "reference %d has no definite outcome", number)
 		case answer.Cause == ConflictCause && (history.execution == nil || slices.Equal(history.execution.Rows, submission.Rows)):
 			c.addViolation(ExactlyOnce, "reference %d was refused as a conflict, but no other content executed under it", number)

@@ -70,7 +70,7 @@ func (c *checker) checkStoredBlock(block StoredBlock) {
 	if acknowledged.nextContextHash != (types.Hash{}) && acknowledged.nextContextHash != block.NextContextHash {
 		c.addViolation(OneOrder, "the stored block %d is not the acknowledged one", block.Height)
 	}
-	if block.ExecutedCount != acknowledged.executedCount {
+	if block.ExecutedCount != acknowledged.executedCount+c.unseenCounts[block.Height] {
 		c.addViolation(ExactlyOnce, "block %d executed %d rows, clients know of %d", block.Height, block.ExecutedCount, acknowledged.executedCount)
 	}
 }

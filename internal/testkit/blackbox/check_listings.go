@@ -12,7 +12,12 @@ func (c *checker) checkListings() {
 	for _, listing := range c.record.Listings {
 		c.Counts["listings"]++
 		c.Counts["listed_entries"] += len(listing.Entries)
-		if expected := c.listEntries(listing); !slices.Equal(listing.Entries, expected) {
+		expected := c.listEntries(listing)
+		if len(c.unseenCounts) > 0 {
+			isBeyondModel := func(entry ListedEntry) bool { return entry.Height >= c.modelEndHeight }
+			expected, listing.Entries = slices.DeleteFunc(expected, isBeyondModel), slices.DeleteFunc(slices.Clone(listing.Entries), isBeyondModel)
+		}
+		if !slices.Equal(listing.Entries, expected) {
 			index := 0
 			for index < min(len(expected), len(listing.Entries)) && expected[index] == listing.Entries[index] {
 				index++

@@ -17,7 +17,11 @@ func (c *checker) checkModel() {
 		model[uint64(account.ID)] = ledgermodel.Account{Asset: record.AssetCodes[account.AssetIndex], Balance: uint64(record.OpeningBalances[index])}
 	}
 	reads := slices.SortedFunc(slices.Values(record.Reads), func(a, b Read) int { return cmp.Compare(a.Height, b.Height) })
+	reads = slices.DeleteFunc(reads, func(read Read) bool { return read.Height >= c.modelEndHeight })
 	for _, execution := range c.executions {
+		if execution.Answers[0].Height >= c.modelEndHeight {
+			break
+		}
 		for ; len(reads) > 0 && reads[0].Height < execution.Answers[0].Height; reads = reads[1:] {
 			c.compareRead(model, reads[0])
 		}
@@ -28,6 +32,9 @@ func (c *checker) checkModel() {
 	}
 	if len(record.FinalBalances) != len(record.Accounts) {
 		c.addViolation(CompleteRecord, "%d final balances for %d accounts", len(record.FinalBalances), len(record.Accounts))
+		return
+	}
+	if len(c.unseenCounts) > 0 {
 		return
 	}
 	c.Counts["final_balances"] = len(record.Accounts)

@@ -13,11 +13,13 @@ func (c *checker) checkReads() {
 		}
 		c.Counts["lookups"]++
 		var expected Answer
-		if history := c.references[read.ReferenceNumber]; history != nil && history.execution != nil && history.execution.Rows[history.rowIndex].Spelling == read.Spelling {
+		history := c.references[read.ReferenceNumber]
+		if history != nil && history.execution != nil && history.execution.Rows[history.rowIndex].Spelling == read.Spelling {
 			expected = history.getAnswer()
 		}
 		switch {
 		case read.Answer == expected:
+		case history != nil && history.isUnresolved && c.unseenCounts[read.Answer.Height] > 0:
 		case read.Answer.Height != 0:
 			c.addViolation(ExactlyOnce, "%s found reference %d as %+v, its submitter got %+v", read.Validator, read.ReferenceNumber, read.Answer, expected)
 		case expected.Height <= known:

@@ -96,12 +96,12 @@ func TestEveryDoctoredRecordIsCaught(t *testing.T) {
 		"offense is committed twice": {OffenseCommitsOnce, "again", func(f *fixture) {
 			f.alterBlocks(func(block *StoredBlock) { block.Evidence = append(block.Evidence, block.Evidence[0]) })
 		}},
-		"acknowledgement within an outage":       {QuorumRequired, "reference 6", func(f *fixture) { f.Submissions[lastIndex].End = 9 * time.Second }},
-		"unknown is never resolved":              {CompleteRecord, "no definite outcome", func(f *fixture) { *f.getAnswer(resendIndex) = *f.getAnswer(timedOutIndex) }},
-		"no final balances":                      {CompleteRecord, "final balances", func(f *fixture) { f.FinalBalances = nil }},
-		"no reads":                               {CompleteRecord, "0 reads", func(f *fixture) { f.Reads = nil }},
-		"read of a target firm stays unanswered": {CompleteRecord, "has no answer", func(f *fixture) { f.UnansweredReads = []string{"timeout"} }},
-		"too few evidence lists":                 {CompleteRecord, "their evidence", func(f *fixture) { f.EvidenceLists = f.EvidenceLists[1:] }},
+		"acknowledgement within an outage": {QuorumRequired, "reference 6", func(f *fixture) { f.Submissions[lastIndex].End = 9 * time.Second }},
+		"unknown is never resolved":        {CompleteRecord, "no definite outcome", func(f *fixture) { *f.getAnswer(resendIndex) = *f.getAnswer(timedOutIndex) }},
+		"no final balances":                {CompleteRecord, "final balances", func(f *fixture) { f.FinalBalances = nil }},
+		"no reads":                         {CompleteRecord, "0 reads", func(f *fixture) { f.Reads = nil }},
+		"read after the last fault fails":  {AvailableReads, "has no answer", func(f *fixture) { f.UnansweredReads = []string{"timeout"} }},
+		"too few evidence lists":           {CompleteRecord, "their evidence", func(f *fixture) { f.EvidenceLists = f.EvidenceLists[1:] }},
 		"receipt signed by exactly two thirds": {ValidReceipts, "certificates", func(f *fixture) {
 			f.alterLastReceipt(func(file *verify.ProofFile) {
 				file.Commit = f.chain.SignCommit(&file.Header, f.chain.Genesis.Validators, 0, 1)
@@ -158,6 +158,64 @@ func TestResumeTimeRunsFromTheStartThatCompletesAQuorum(t *testing.T) {
 	for _, expected := range []string{"after height 2: 9000 ms, ended 2000 ms after", "restarted validators: 0 stopped before voting, 3 voted", "1 voted again (median 1000 ms"} {
 		if !strings.Contains(summary, expected) {
 			t.Errorf("the summary lacks %q:\n%s", expected, summary)
+		}
+	}
+}
+
+func TestRecoveryTimesAreRequiredAfterIsolatedFaults(t *testing.T) {
+	// The outage ends at 10 s, and its row is acknowledged at 12 s.
+	startValidator := func(votingDelay time.Duration, isWiped bool) func(*fixture) {
+		return func(f *fixture) {
+			start := f.StartTime.Add(20 * time.Second)
+			f.audit.Disks[3].Starts = []ProcessStart{{Time: start, VotingTime: start.Add(votingDelay), IsWiped: isWiped}}
+		}
+	}
+	for name, test := range map[string]struct {
+		isLate bool
+		alter  func(*fixture)
+	}{
+		"resume at the limit":  {false, func(f *fixture) { f.Submissions[lastIndex].End = 15 * time.Second }},
+		"late resume":          {true, func(f *fixture) { f.Submissions[lastIndex].End = 15*time.Second + time.Millisecond }},
+		"no resume":            {true, func(f *fixture) { f.Outages = append(f.Outages, newInterval(13, 14)) }},
+		"restart at the limit": {false, startValidator(10*time.Second, false)},
+		"late restart":         {true, startValidator(10*time.Second+time.Millisecond, false)},
+		"wipe at the limit":    {false, startValidator(30*time.Second, true)},
+		"late wipe":            {true, startValidator(30*time.Second+time.Millisecond, true)},
+		"no vote":              {true, func(f *fixture) { f.audit.Disks[3].Starts = []ProcessStart{{Time: f.StartTime.Add(20 * time.Second)}} }},
+	} {
+		f := newFixture(t)
+		f.HasIsolatedFaults = true
+		if test.alter(f); (f.runCheck(t).Violations[RecoveryTimes] != nil) != test.isLate {
+			t.Errorf("%s: late is %t, got: %v", name, test.isLate, f.runCheck(t).GetError())
+		}
+	}
+}
+
+// The last submission has executed at height 3, but the run ended before its answer.
+func TestRecordWithAnUnansweredSubmissionGetsAVerdict(t *testing.T) {
+	for expected, alter := range map[Promise]func(*fixture){
+		CompleteRecord: func(*fixture) {},
+		ModelAgreement: func(f *fixture) { f.Reads[0].Balances[0]++ },
+		ExactlyOnce: func(f *fixture) {
+			for _, disk := range f.audit.Disks {
+				disk.Blocks[2].ExecutedCount++
+			}
+		},
+		CompleteListings: func(f *fixture) { f.Listings[0].Entries = f.Listings[0].Entries[1:] },
+		Durability:       func(f *fixture) { f.audit.Disks[0].Blocks = f.audit.Disks[0].Blocks[:1] },
+	} {
+		f := newFixture(t)
+		f.Reads = append(f.Reads,
+			Read{Interval: newInterval(13, 14), ReferenceNumber: 6, Answer: *f.getAnswer(lastIndex)},
+			Read{Interval: newInterval(13, 14), Height: 3, AccountIDs: []types.AccountID{1}, Balances: []types.Amount{48}})
+		f.Listings[0].Until.Height = 4
+		f.Listings[0].Entries = append(f.Listings[0].Entries, ListedEntry{Position: f.getAnswer(lastIndex).Position})
+		f.Submissions[lastIndex].End, f.Submissions[lastIndex].Answers = 0, nil
+		f.Receipts, f.CheckedReceiptCount = f.Receipts[:2], f.CheckedReceiptCount-1
+		alter(f)
+		report := f.runCheck(t)
+		if report.Violations[expected] == nil || report.Violations[CompleteRecord] == nil || (expected == CompleteRecord && len(report.Violations) > 1) {
+			t.Errorf("expected a violation of %s, got: %v", expected, report.GetError())
 		}
 	}
 }

@@ -53,8 +53,6 @@ type clientFaults struct {
 	uncheckedOperations chan uncheckedOperation
 	uncheckedCalls      sync.WaitGroup
 	uncheckedError      atomic.Pointer[error]
-	// failedReads is guarded by the mutex of Recorder.
-	failedReads []targetRead
 }
 
 // targetFirm is a firm that the faulty firm indexes. Its client holds only its key, and trusts every endpoint.
@@ -65,6 +63,8 @@ type targetFirm struct {
 	accountIDs []types.AccountID
 	// lastAcknowledged is a submission of the firm, through any client.
 	lastAcknowledged atomic.Pointer[Submission]
+	// failedReads is guarded by the mutex of Recorder.
+	failedReads []targetRead
 }
 
 // replaceableClient keeps its previous client open, so that rows are in flight across each replacement.

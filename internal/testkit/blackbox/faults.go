@@ -26,6 +26,9 @@ var (
 	killWholeCluster = fault{"kill every validator and audit the disks", func(s *scenario, ctx context.Context) error {
 		return s.causeOutage(ctx, s.killAndAudit, s.startNodes(s.cluster.ListNames("")))
 	}}
+	killMinority = fault{"kill a minority", func(s *scenario, ctx context.Context) error {
+		return s.disruptMinority(ctx, killNodes, s.drawMinority())
+	}}
 	restartInTurn   = fault{"stop and start each validator in turn", (*scenario).restartInTurn}
 	wipeMinority    = fault{"wipe a minority", (*scenario).wipeMinority}
 	restoreMinority = fault{"restore a minority from an old backup", (*scenario).restoreMinority}
@@ -42,15 +45,17 @@ var (
 	}
 )
 
-// These scenarios also set RecordOptions.HasClientFaults and RecordOptions.HasSettlement.
+// These scenarios also set RecordOptions.HasClientFaults, RecordOptions.HasSettlement and Record.HasIsolatedFaults.
 const (
 	clientFaultsScenario = "client-faults"
 	settlementScenario   = "settlement"
+	recoveryScenario     = "recovery"
 )
 
 var scenarioFaults = map[string][]fault{
 	clientFaultsScenario: slices.Concat(clockFaults, chaosFaults),
 	settlementScenario:   append([]fault{restartInTurn}, chaosFaults...),
+	recoveryScenario:     slices.Concat(quorumFaults, []fault{killWholeCluster, killMinority, wipeMinority, restoreMinority}),
 	"no-quorum":          quorumFaults,
 	"disk-rollback": {
 		wipeMinority, restoreMinority, killWholeCluster,
@@ -60,10 +65,7 @@ var scenarioFaults = map[string][]fault{
 }
 
 var chaosFaults = slices.Concat(quorumFaults, []fault{
-	wipeMinority, restoreMinority, killWholeCluster,
-	{"kill a minority", func(s *scenario, ctx context.Context) error {
-		return s.disruptMinority(ctx, killNodes, s.drawMinority())
-	}},
+	wipeMinority, restoreMinority, killWholeCluster, killMinority,
 	{"pause a minority", func(s *scenario, ctx context.Context) error {
 		return s.disruptMinority(ctx, pauseNodes, s.drawMinority())
 	}},

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// readsPerClient amortizes the verification of the genesis, which costs a pairing check a validator.
 	readsPerClient = 12
 	readTimeout    = 3 * time.Second
+	// maxReadDuration exceeds the time that the SDK gives a silent node for a read of history.
+	maxReadDuration = 15 * time.Second
 	// maxReadDelay bounds a reader's wait for the acknowledgement of a new height.
 	maxReadDelay     = 250 * time.Millisecond
 	evidenceTimeout  = 20 * time.Second
@@ -43,7 +46,7 @@ func (r *Recorder) runReader(ctx context.Context, readerIndex int) error {
 		if err != nil {
 			return err
 		}
-		// A node may refuse or ignore a read; only answers can break a promise. One that refuses at once is
+		// During faults a node may refuse or ignore a read. One that refuses at once is
 		// asked again, or else an outage would cost a new client for each read.
 		for readCount, startTime := 0, time.Now(); readCount < readsPerClient && ctx.Err() == nil; readCount++ {
 			select {
@@ -68,16 +71,45 @@ func (r *Recorder) readOnce(ctx context.Context, c *client.Client, node devnet.N
 			return nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
 	row, read := target.Rows[0], Read{Validator: node.Name, Interval: Interval{Start: r.GetOffset()}}
-	if r.isIndexedBy(node, row.Firm) && random.IntN(2) == 0 {
-		err = r.lookUpRow(ctx, c, &read, row)
-	} else {
-		err = readBalances(ctx, c, &read, row.Debit, r.record.Accounts[random.IntN(len(r.record.Accounts))].ID)
-	}
+	err = r.runRead(ctx, "a read of "+node.Name, readTimeout, func(ctx context.Context) error {
+		if r.isIndexedBy(node, row.Firm) && random.IntN(2) == 0 {
+			return r.lookUpRow(ctx, c, &read, row)
+		}
+		return readBalances(ctx, c, &read, row.Debit, r.record.Accounts[random.IntN(len(r.record.Accounts))].ID)
+	})
 	if err == nil {
 		r.addRead(read)
+	}
+	return err
+}
+
+// endFaults declares that every node is ready, and stays so. From then on a failed read breaks a promise.
+func (r *Recorder) endFaults() { r.haveFaultsEnded.Store(true) }
+
+// runRead calls read. Before endFaults it has faultTimeout, and may fail.
+func (r *Recorder) runRead(ctx context.Context, description string, faultTimeout time.Duration, read func(context.Context) error) error {
+	if r.haveFaultsEnded.Load() {
+		return r.requireAnswer(ctx, description, read)
+	}
+	ctx, cancel := context.WithTimeout(ctx, faultTimeout)
+	defer cancel()
+	return read(ctx)
+}
+
+// requireAnswer calls read once, and records its failure. It ignores the end of ctx, which would hide a delayed answer.
+func (r *Recorder) requireAnswer(ctx context.Context, description string, read func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxReadDuration)
+	defer cancel()
+	start := r.GetOffset()
+	err := read(ctx)
+	duration := r.GetOffset() - start
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	counts := r.record.FaultCounts
+	counts["required_reads"]++
+	if counts["max_required_read_ms"] = max(counts["max_required_read_ms"], int(duration.Milliseconds())); err != nil {
+		r.record.UnansweredReads = append(r.record.UnansweredReads, fmt.Sprintf("%s at %v failed after %v: %v", description, start, duration, err))
 	}
 	return err
 }

@@ -27,8 +27,11 @@ type Record struct {
 	Submissions   []*Submission
 	Reads         []Read
 	Listings      []Listing
-	// UnansweredReads describes each read of a target firm that still failed after the load.
+	// UnansweredReads describes each read that began after the last fault, and failed.
 	UnansweredReads []string
+	// HasIsolatedFaults says that each fault began after a full recovery, under a load that the machine can carry. Only then
+	// do the recovery times apply.
+	HasIsolatedFaults bool
 	// Receipts holds one file for each distinct pair of certificates, and every file whose outcome or
 	// Merkle proof the recorder rejected. CheckedReceiptCount also counts those that it discarded.
 	Receipts            []Receipt
@@ -83,7 +86,7 @@ type Interval struct {
 type Submission struct {
 	Interval
 	Rows []Row
-	// Answers has one element for each of Rows.
+	// Answers has one element for each of Rows, or none if the run ended first.
 	Answers []Answer
 }
 

@@ -68,8 +68,10 @@ type Recorder struct {
 	firstAcknowledgedHeight, acknowledgedHeight atomic.Uint64
 	// heightAcknowledged is closed and replaced whenever acknowledgedHeight rises.
 	heightAcknowledged atomic.Pointer[chan struct{}]
+	// haveFaultsEnded is set once every node is ready, and no further fault of a node follows.
+	haveFaultsEnded atomic.Bool
 
-	// mutex guards the fields below, and the record's Reads, Listings, Outages and FaultCounts.
+	// mutex guards the fields below, and the record's Reads, UnansweredReads, Listings, Outages and FaultCounts.
 	mutex        sync.Mutex
 	record       *Record
 	pendingCount int
@@ -209,7 +211,7 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 		r.listEvidence(ctx)
 	}
 	if err == nil && r.faults != nil {
-		r.faults.repeatFailedReads(ctx)
+		err = r.faults.runFinalReads(ctx)
 	}
 	err = errors.Join(err, errors.Join(readerErrors...), faultErr, r.closeClients())
 	r.record.Receipts, r.record.CheckedReceiptCount = r.receipts.finish()

@@ -14,6 +14,13 @@ const (
 	minStallDuration  = time.Second
 )
 
+// The documented recovery times.
+const (
+	maxResumeDelay        = 5 * time.Second
+	maxRestartVotingDelay = 10 * time.Second
+	maxWipeVotingDelay    = 30 * time.Second
+)
+
 // Stall is a span in which no client learned of a height above Height.
 type Stall struct {
 	Height     types.Height `json:"height"`
@@ -48,6 +55,46 @@ func (c *checker) measureRecovery(audits []*Audit) {
 		}
 		c.Stalls = append(c.Stalls, stall)
 	}
+}
+
+// checkRecoveryTimes follows measureRecovery.
+func (c *checker) checkRecoveryTimes() {
+	if !c.record.HasIsolatedFaults {
+		return
+	}
+	for _, outage := range c.record.Outages {
+		resumeOffset, isResumed := c.findResumeOffset(outage)
+		delay := resumeOffset - c.findQuorumReturn(Interval{outage.End, resumeOffset})
+		c.Counts["max_resume_ms"] = max(c.Counts["max_resume_ms"], int(delay.Milliseconds()))
+		if !isResumed {
+			c.addViolation(RecoveryTimes, "no row that was first sent after the start of the outage %+v has executed", outage)
+		} else if delay > maxResumeDelay {
+			c.addViolation(RecoveryTimes, "commits resumed %v after the quorum returned from the outage %+v, expected at most %v", delay, outage, maxResumeDelay)
+		}
+	}
+	for _, restart := range c.Restarts {
+		maxDelay := maxRestartVotingDelay
+		if restart.IsWiped {
+			maxDelay = maxWipeVotingDelay
+		}
+		if restart.VotingMs == nil {
+			c.addViolation(RecoveryTimes, "%s never voted after its start at %d ms", restart.Validator, restart.StartMs)
+		} else if *restart.VotingMs > maxDelay.Milliseconds() {
+			c.addViolation(RecoveryTimes, "%s voted %d ms after its start at %d ms, expected at most %v", restart.Validator, *restart.VotingMs, restart.StartMs, maxDelay)
+		}
+	}
+}
+
+// findResumeOffset returns when a client first knew a block with a row that was first sent after the start of outage.
+// An earlier block may have been decided before it.
+func (c *checker) findResumeOffset(outage Interval) (offset time.Duration, isFound bool) {
+	for _, execution := range c.executions {
+		if firstStart := c.references[execution.Rows[0].ReferenceNumber].firstStart; firstStart >= outage.Start {
+			index := slices.IndexFunc(c.progress, func(next observation) bool { return next.height >= execution.Answers[0].Height })
+			return c.progress[index].offset, true
+		}
+	}
+	return 0, false
 }
 
 // listRestarts merges the logs of all audits; a later audit knows more about a start than an earlier one.

@@ -44,6 +44,8 @@ type ScenarioOptions struct {
 	Seed uint64
 	// Rate is the number of rows a second; the default is 1,000.
 	Rate float64
+	// IsOverloaded says that Rate exceeds the chain's capacity. That fault never ends, so any read may fail.
+	IsOverloaded bool
 	// RoundCount is how often each of the scenario's faults occurs; the default is 2.
 	RoundCount int
 	// FaultDuration is how long each fault lasts; the default is 2 s.
@@ -91,6 +93,9 @@ func runFaults(ctx context.Context, name string, faults []fault, options Scenari
 	}
 	s := &scenario{cluster: cluster, options: options, random: rand.New(rand.NewPCG(options.Seed, 1<<32))}
 	record, err := s.run(ctx, faults)
+	if record != nil {
+		record.HasIsolatedFaults = name == recoveryScenario
+	}
 	if record != nil && options.HasSettlement {
 		var readErr error
 		record.Settlement.Blocks, readErr = readChain(cluster)
@@ -190,10 +195,11 @@ func (s *scenario) run(ctx context.Context, faults []fault) (*Record, error) {
 	}()
 	record, err := s.recorder.Run(ctx, stop)
 	<-stop
+	fmt.Fprintf(s.options.Progress, "%6d ms: the clients have finished\n", s.recorder.GetOffset().Milliseconds())
 	return record, errors.Join(faultErr, err, s.killAndAudit(ctx))
 }
 
-// injectFaults applies the faults in random order, and requires a full recovery after each.
+// injectFaults applies the faults in random order, and requires a full recovery after each. A span without faults follows.
 func (s *scenario) injectFaults(ctx context.Context, faults []fault) error {
 	if err := s.waitForAcknowledgement(ctx); err != nil {
 		return err
@@ -208,7 +214,15 @@ func (s *scenario) injectFaults(ctx context.Context, faults []fault) error {
 			}
 		}
 	}
-	return nil
+	if s.options.IsOverloaded {
+		return nil
+	}
+	if err := s.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(s.options.Progress, "%6d ms: no further fault; every read must be answered\n", s.recorder.GetOffset().Milliseconds())
+	s.recorder.endFaults()
+	return runSteps(ctx, s.waitForFaultDuration, s.waitForAcknowledgement)
 }
 
 func (s *scenario) writeOutput(name string, record *Record, report *Report, isPassed bool) error {

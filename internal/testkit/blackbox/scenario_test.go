@@ -60,6 +60,19 @@ func TestTransfersSentWithoutAQuorumAreUnknownAndSettleOnceLater(t *testing.T) {
 	}
 }
 
+// The block interval is that of production, which the timeouts follow. The load needs a small part of one core.
+func TestRecoveryKeepsTheDocumentedTimes(t *testing.T) {
+	options := newSmallOptions(t)
+	options.Rate, options.FaultDuration, options.Parameters = 100, 5*time.Second, map[string]uint64{"block_interval_ms": 1000}
+	report, err := RunScenario(t.Context(), recoveryScenario, options)
+	if report != nil {
+		t.Log(report.FormatSummary())
+	}
+	if requireNoError(t, err); report.Counts["max_resume_ms"] == 0 || !slices.ContainsFunc(report.Restarts, func(restart Restart) bool { return restart.IsWiped }) {
+		t.Error("the run measured no resume, or no start of a wiped validator")
+	}
+}
+
 // newKillFaults kills each validator of a small scenario in turn, so that a proposer, a collector, an
 // entry node and an index holder each die. The others must keep acknowledging.
 func newKillFaults(options ScenarioOptions) (faults []fault) {
@@ -79,7 +92,7 @@ func TestAnySingleDeadValidatorLeavesReadsAndWritesCorrect(t *testing.T) {
 // The chain takes 510 signatures a second and the clients offer 1,500, so batches expire and are signed again.
 func TestOverloadWithCrashingEntryNodesGivesEachRowOneOutcome(t *testing.T) {
 	options := newSmallOptions(t)
-	options.Rate, options.MaxBatch, options.FaultDuration = 1500, 1, 200*time.Millisecond
+	options.Rate, options.IsOverloaded, options.MaxBatch, options.FaultDuration = 1500, true, 1, 200*time.Millisecond
 	options.Parameters = map[string]uint64{"block_interval_ms": 500, "max_block_signatures": 255, "reference_window": 8}
 	if report := expectNoViolation(t, newKillFaults(options)[:2], options); report.Counts["status_unknown"] == 0 {
 		t.Error("no submission timed out, so the chain was not overloaded")

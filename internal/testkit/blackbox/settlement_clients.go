@@ -26,7 +26,7 @@ const (
 	// settlementRateDivisor relates the operations of settlement to RecordOptions.Rate.
 	settlementRateDivisor       = 4
 	settlementLifetimeIntervals = 20
-	// maxActiveOperations keeps a slow machine from building a backlog that outlasts the drain timeout.
+	// maxActiveOperations keeps a starved recorder from building a backlog that outlasts the drain timeout.
 	maxActiveOperations = 256
 	// secondKeyTimeoutIntervals bounds the wait for an action of a key that may have no role.
 	secondKeyTimeoutIntervals = 10
@@ -107,11 +107,13 @@ func (s *settlementClients) run(ctx context.Context, stop <-chan struct{}) error
 		Lifetime: types.Time(settlementLifetimeIntervals * s.cluster.Genesis.Parameters.BlockIntervalMs),
 	}, rand.New(rand.NewPCG(s.options.Seed, 3<<32)))
 	for gap := time.Duration(float64(time.Second) * settlementRateDivisor / s.options.Rate); !isClosed(stop) && wait.ForDelay(ctx, gap) == nil; {
-		if activeCount.Load() < maxActiveOperations {
-			operation := generator.Draw(types.Time(time.Now().UnixMilli()))
-			activeCount.Add(1)
-			s.operations.Go(func() { s.runOperation(ctx, operation); activeCount.Add(-1) })
+		if activeCount.Load() >= maxActiveOperations {
+			s.addFaultCount("settlement_operations_skipped", 1)
+			continue
 		}
+		operation := generator.Draw(types.Time(time.Now().UnixMilli()))
+		activeCount.Add(1)
+		s.operations.Go(func() { s.runOperation(ctx, operation); activeCount.Add(-1) })
 	}
 	defer time.AfterFunc(s.options.DrainTimeout, cancel).Stop() // Check reports what is then unanswered.
 	s.operations.Wait()

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,40 +29,64 @@ func (s *settlementClients) readRandomly(ctx context.Context, firm types.FirmID,
 	}
 }
 
-// readOnce records nothing after an error, because only answers can break a promise.
+// readOnce leaves the errors to runRead.
 func (s *settlementClients) readOnce(ctx context.Context, firm types.FirmID, key ledgermodel.Key, random *rand.Rand) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	c, read, err := s.firmClients[firm], SettlementRead{Reader: firm, Interval: Interval{Start: s.GetOffset()}}, error(nil)
-	switch random.IntN(6) {
-	case 0:
-		result, err := s.firmClients[key.Firm].GetTransfer(ctx, s.firmKeys[key.Firm].Firm, key.Reference)
-		if err == nil || errors.Is(err, client.ErrNotFound) {
-			s.addAnswer(LookupAnswer, key, read.Start, &result)
+	read, kind := SettlementRead{Reader: firm, Interval: Interval{Start: s.GetOffset()}}, random.IntN(6)
+	err := s.runRead(ctx, fmt.Sprintf("a settlement read of kind %d by firm %d, for %+v", kind, firm, key), readTimeout, func(ctx context.Context) error {
+		switch kind {
+		case 0:
+			return s.lookUpKey(ctx, key, read.Start)
+		case 1:
+			return s.readAccounts(ctx, &read)
+		case 2:
+			return s.readInstructions(ctx, &read)
+		case 3:
+			return s.readPosition(ctx, &read, types.Position{Height: s.GetAcknowledgedHeight(), Index: uint32(random.IntN(64))})
+		default:
+			return s.readLegs(ctx, &read, key)
 		}
-		return
-	case 1:
-		err = s.readAccounts(ctx, &read)
-	case 2:
-		err = s.readInstructions(ctx, &read)
-	case 3:
-		var result client.Result
-		result, err = c.GetTransferAt(ctx, types.Position{Height: s.GetAcknowledgedHeight(), Index: uint32(random.IntN(64))})
-		read.Positions = []types.Position{newAnswer(&result).Position}
-	default:
-		var legs []client.Result
-		if legs, err = c.GetLegs(ctx, s.firmKeys[key.Firm].Firm, key.Reference); errors.Is(err, client.ErrNotFound) {
-			err = nil
-		}
-		for read.LegsOf = key; len(legs) > 0; legs = legs[1:] {
-			read.Positions = append(read.Positions, newAnswer(&legs[0]).Position)
-		}
-	}
-	if read.End = s.GetOffset(); err == nil {
+	})
+	if read.End = s.GetOffset(); err == nil && kind != 0 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.record.Settlement.Reads = append(s.record.Settlement.Reads, read)
 	}
+}
+
+func (s *settlementClients) lookUpKey(ctx context.Context, key ledgermodel.Key, start time.Duration) error {
+	result, err := s.firmClients[key.Firm].GetTransfer(ctx, s.firmKeys[key.Firm].Firm, key.Reference)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	s.addAnswer(LookupAnswer, key, start, &result)
+	return nil
+}
+
+// isDenial reports whether err says that the reader has no such outcome.
+func isDenial(err error) bool {
+	nodeError, isNodeError := errors.AsType[*client.NodeError](err)
+	return errors.Is(err, client.ErrNotFound) || (isNodeError && nodeError.Code == zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+}
+
+func (s *settlementClients) readPosition(ctx context.Context, read *SettlementRead, position types.Position) error {
+	result, err := s.firmClients[read.Reader].GetTransferAt(ctx, position)
+	if err == nil {
+		read.Positions = []types.Position{newAnswer(&result).Position}
+	} else if !isDenial(err) {
+		return err
+	}
+	return nil
+}
+
+func (s *settlementClients) readLegs(ctx context.Context, read *SettlementRead, key ledgermodel.Key) error {
+	legs, err := s.firmClients[read.Reader].GetLegs(ctx, s.firmKeys[key.Firm].Firm, key.Reference)
+	if err != nil && !isDenial(err) {
+		return err
+	}
+	for read.LegsOf = key; len(legs) > 0; legs = legs[1:] {
+		read.Positions = append(read.Positions, newAnswer(&legs[0]).Position)
+	}
+	return nil
 }
 
 func (s *settlementClients) listAccountIDs(firm types.FirmID) (ids []types.AccountID) {
@@ -104,7 +130,7 @@ func (s *settlementClients) readListings(ctx context.Context, firm types.FirmID,
 			return errors.Join(fmt.Errorf("the feed of firm %d is incomplete at %+v", firm, feed.Until), err)
 		}
 		isLastPage, page := isClosed(isDrained), (*client.FeedPage)(nil)
-		if page, err = s.firmClients[firm].ReadFeed(ctx, client.FeedRequest{Firm: s.firmKeys[firm].Firm, Cursor: feed.Until}); err == nil {
+		if page, err = s.firmClients[firm].ReadFeed(ctx, client.FeedRequest{Firm: s.firmKeys[firm].Firm, Cursor: feed.Until, PageSize: listingPageSize}); err == nil {
 			for _, entry := range page.Entries {
 				feed.Entries = append(feed.Entries, newBookedEntry(entry.Entry))
 			}

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
@@ -63,6 +64,24 @@ func (s *scenario) waitUntilVoting(ctx context.Context) error {
 		err := waitUntil(ctx, name+" votes", func() bool {
 			starts, _ := readProcessStarts(s.cluster.GetLogPath(name)) // The audit reports an unreadable log.
 			return len(starts) > 0 && !starts[len(starts)-1].VotingTime.IsZero()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitUntilReady waits until every validator also has its history and its index, which a single node needs to answer any read.
+func (s *scenario) waitUntilReady(ctx context.Context) error {
+	for _, node := range s.cluster.Nodes {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.MetricsAddress+"/readyz", nil)
+		if err != nil {
+			return err
+		}
+		err = waitUntil(ctx, node.Name+" is ready", func() bool {
+			response, err := (&http.Client{Timeout: readTimeout}).Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 		})
 		if err != nil {
 			return err

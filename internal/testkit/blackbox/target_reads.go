@@ -5,21 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	targetReaderCount    = 2
-	repeatingReaderCount = 16
-	targetReadInterval   = 50 * time.Millisecond
-	// targetReadTimeout exceeds the time that the SDK gives a silent node for a read of history.
-	targetReadTimeout = 15 * time.Second
+	targetReaderCount   = 2
+	finalReaderCount    = 16
+	finalReadsPerClient = 4
+	targetReadInterval  = 50 * time.Millisecond
+	// finalReadsPerKind is the number of further reads of each kind and target after the load.
+	finalReadsPerKind = 3
 	// maxListedHeights bounds the age of the first height of a past read.
 	maxListedHeights = 4
 	listingPageSize  = 64
@@ -50,62 +51,73 @@ type targetRead struct {
 	row       Row
 }
 
-// readAsTarget records the answer of one random read, or keeps the read for repeatFailedReads.
-func (f *clientFaults) readAsTarget(ctx context.Context, target *targetFirm, random *rand.Rand) {
+// drawRead returns false if target has nothing to read with kind.
+func (f *clientFaults) drawRead(target *targetFirm, kind readKind, random *rand.Rand) (request targetRead, isPossible bool) {
 	lastHeight, firstHeight := f.GetAcknowledgedHeight(), types.Height(f.firstAcknowledgedHeight.Load())
 	if lastHeight == 0 {
-		return
+		return request, false
 	}
-	request := targetRead{
-		target: target, accountID: target.accountIDs[random.IntN(len(target.accountIDs))],
+	request = targetRead{
+		target: target, kind: kind, accountID: target.accountIDs[random.IntN(len(target.accountIDs))],
 		height: lastHeight - types.Height(random.IntN(min(maxListedHeights, int(lastHeight-firstHeight)+1))),
-		kind:   readKind(random.IntN(int(readKindCount))),
 	}
 	submission := target.lastAcknowledged.Load()
 	if submission != nil {
 		request.row = submission.Rows[0]
 	}
-	if request.kind >= transferRead && submission == nil || !f.hasStatements && (request.kind == pastBalanceRead || request.kind == statementRead) {
-		return
-	}
-	if f.runTargetRead(ctx, request) != nil {
+	return request, (kind < transferRead || submission != nil) && (f.hasStatements || (kind != pastBalanceRead && kind != statementRead))
+}
+
+// readAsTarget records the answer of one random read, or keeps the read for runFinalReads.
+func (f *clientFaults) readAsTarget(ctx context.Context, target *targetFirm, random *rand.Rand) {
+	ctx, cancel := context.WithTimeout(ctx, maxReadDuration)
+	defer cancel()
+	if request, isPossible := f.drawRead(target, readKind(random.IntN(int(readKindCount))), random); isPossible && f.runTargetRead(ctx, target.getClient(), request) != nil {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.failedReads = append(f.failedReads, request)
+		target.failedReads = append(target.failedReads, request)
 	}
 }
 
-// repeatFailedReads repeats each failed read until it has an answer or ctx ends. A rotation or a node fault can explain a
-// first failure, and both have ended. The faulty firm still lies, and own nodes are still slow.
-func (f *clientFaults) repeatFailedReads(ctx context.Context) {
-	f.addFaultCount("target_reads_repeated", len(f.failedReads))
+// runFinalReads repeats each failed read, and adds some of each kind. A rotation or a node fault can explain a first
+// failure, and both have ended, so each has one attempt. The faulty firm still lies, and own nodes are still slow.
+func (f *clientFaults) runFinalReads(ctx context.Context) error {
+	random := rand.New(rand.NewPCG(f.options.Seed, 5<<32))
 	var group errgroup.Group
-	group.SetLimit(repeatingReaderCount)
-	for _, request := range f.failedReads {
-		group.Go(func() error {
-			err := f.runTargetRead(ctx, request)
-			for err != nil && wait.ForDelay(ctx, targetReadInterval) == nil {
-				if nextErr := f.runTargetRead(ctx, request); nextErr == nil || ctx.Err() == nil {
-					err = nextErr
-				}
+	group.SetLimit(finalReaderCount)
+	for _, target := range f.targets {
+		f.addFaultCount("target_reads_repeated", len(target.failedReads))
+		requests := target.failedReads
+		for index := range finalReadsPerKind * readKindCount {
+			if request, isPossible := f.drawRead(target, index%readKindCount, random); isPossible {
+				requests = append(requests, request)
 			}
-			if err != nil {
-				f.mutex.Lock()
-				defer f.mutex.Unlock()
-				f.record.UnansweredReads = append(f.record.UnansweredReads,
-					fmt.Sprintf("kind %d, account %d, height %d, reference %d: %v", request.kind, request.accountID, request.height, request.row.ReferenceNumber, err))
-			}
-			return nil
-		})
+		}
+		for chunk := range slices.Chunk(requests, finalReadsPerClient) {
+			config := f.drawConfig(target, random)
+			group.Go(func() error { return f.requireTargetAnswers(ctx, config, chunk) })
+		}
 	}
-	_ = group.Wait() // Check reports the unanswered reads.
+	return group.Wait()
+}
+
+// requireTargetAnswers uses a new client, which does not yet distrust the faulty firm.
+func (f *clientFaults) requireTargetAnswers(ctx context.Context, config client.Config, requests []targetRead) error {
+	c, err := client.New(config, client.Options{})
+	if err != nil {
+		return err
+	}
+	for ; len(requests) > 0 && ctx.Err() == nil; requests = requests[1:] {
+		request := requests[0]
+		description := fmt.Sprintf("a target's read of kind %d, account %d, height %d and reference %d", request.kind, request.accountID, request.height, request.row.ReferenceNumber)
+		_ = f.requireAnswer(ctx, description, func(ctx context.Context) error { return f.runTargetRead(ctx, c, request) }) // Check reports it.
+	}
+	return errors.Join(ctx.Err(), c.Close())
 }
 
 // runTargetRead records the answer to request, unless it returns an error.
-func (f *clientFaults) runTargetRead(ctx context.Context, request targetRead) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
-	defer cancel()
-	c, firm, id := request.target.getClient(), request.target.id, request.accountID
+func (f *clientFaults) runTargetRead(ctx context.Context, c *client.Client, request targetRead) (err error) {
+	firm, id := request.target.id, request.accountID
 	read := Read{Validator: "the client of " + f.cluster.Genesis.Firms[firm].Name, Interval: Interval{Start: f.GetOffset()}}
 	var account client.Account
 	switch request.kind {

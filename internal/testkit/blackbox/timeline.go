@@ -25,6 +25,14 @@ func (c *checker) buildTimeline() (rising timeline) {
 	for _, read := range c.record.Reads {
 		observations = append(observations, observation{read.End, max(read.Height, read.Answer.Height)})
 	}
+	if settlement := c.record.Settlement; settlement != nil { // Its clients go on after the others have stopped.
+		for _, answer := range settlement.Answers {
+			observations = append(observations, observation{answer.End, answer.Height})
+		}
+		for _, read := range settlement.Reads {
+			observations = append(observations, observation{read.End, read.Height})
+		}
+	}
 	slices.SortFunc(observations, func(a, b observation) int { return cmp.Compare(a.offset, b.offset) })
 	for _, next := range observations {
 		if len(rising) == 0 || next.height > rising[len(rising)-1].height {

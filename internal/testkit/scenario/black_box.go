@@ -28,6 +28,9 @@ var (
 	noQuorumScenario = definition{
 		name: "no-quorum", summary: "a third of the power is killed, paused and cut off; nothing may be acknowledged", isBlackBox: true,
 	}
+	recoveryScenario = definition{
+		name: "recovery", summary: "one outage, restart or disk loss at a time; commits and votes must resume within the documented times", isBlackBox: true,
+	}
 	settlementScenario = definition{
 		name: "settlement", summary: "chaos and a rolling restart while firms queue, trade and clear, beside a lying API", isBlackBox: true,
 	}

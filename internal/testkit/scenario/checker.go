@@ -48,7 +48,7 @@ func (r *run) listOffenses(entry *zuvarov1.EvidenceCase) (offenses []offense) {
 	return offenses
 }
 
-// judgeEvidence verifies a file offline, and fails unless it is evidence that names only faulty validators.
+// judgeEvidence verifies a file offline, and fails unless it is evidence that names only offenses of faulty validators.
 func (r *run) judgeEvidence(origin, text string) verify.Verdict {
 	verdict := verify.CheckProofs(r.anchor, []byte(text))
 	if verdict.Result != verify.CulpritsNamed && verdict.Result != verify.ForkUnattributed {
@@ -62,10 +62,29 @@ func (r *run) checkCulprits(origin string, verdict verify.Verdict) {
 	for _, culprit := range verdict.Culprits {
 		if index, isFound := r.validators.FindPublicKey(culprit.PublicKey); !isFound || !slices.Contains(r.faulty, index) || culprit.Validator != r.getName(index) {
 			r.failf("%s names %s, which did not misbehave, for %s at height %d", origin, culprit.Validator, verdict.Class, verdict.Height)
+		} else {
+			r.checkDeclared(origin, r.newOffense(culprit.Validator, verdict.Height, verdict.Class))
 		}
 	}
 	if verdict.IsFork && r.isUnderOneThird(r.faulty) {
 		r.failf("%s proves a fork at height %d with under a third faulty", origin, verdict.Height)
+	}
+}
+
+// declareOffense returns the offense that the faulty validator with index is about to commit.
+func (r *run) declareOffense(index int, height types.Height, class types.EvidenceClass) offense {
+	identity := r.newOffense(r.getName(index), height, class.String())
+	r.declaredOffenses = append(r.declaredOffenses, identity)
+	return identity
+}
+
+// checkDeclared fails unless the validator of identity has committed that offense. A twin can commit any from the split on.
+func (r *run) checkDeclared(origin string, identity offense) {
+	split := r.plan.Split
+	isOfTwin := split != nil && identity.height >= r.newOffense("", split.Height, identity.class).height &&
+		slices.Contains(r.getNames(r.faulty), identity.validator)
+	if !isOfTwin && !slices.Contains(r.declaredOffenses, identity) {
+		r.failf("%s names %s for %s at height %d, which it did not commit", origin, identity.validator, identity.class, identity.height)
 	}
 }
 
@@ -243,6 +262,9 @@ func (r *run) auditEvidence(node int) error {
 	for number, entry := range cases {
 		// Pending evidence can be replaced by other evidence of its identities before it is exported.
 		if entry.State == "pending" {
+			for _, identity := range r.listOffenses(entry)[:len(entry.Culprits)] {
+				r.checkDeclared(fmt.Sprintf("pending evidence %s of %s", entry.Id, r.getName(node)), identity)
+			}
 			continue
 		}
 		text, err := r.exportEvidence(node, entry.Id)

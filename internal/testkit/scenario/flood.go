@@ -109,7 +109,7 @@ func (r *run) writeFloodFamilies() (offenses []offense, err error) {
 		}
 		for _, class := range []types.EvidenceClass{types.Equivocation, types.Lunatic} {
 			for _, validator := range r.faulty {
-				offenses = append(offenses, r.newOffense(r.getName(validator), height, class.String()))
+				offenses = append(offenses, r.declareOffense(validator, height, class))
 			}
 			for round := range types.Round(floodRoundCount) {
 				content = r.appendFloodFamily(content, proof.Header.GetStatement(types.Prevote, 100+round), class, valueCount)
@@ -149,7 +149,7 @@ func (r *run) planDoubleVote(validator int, voteHeight, atHeight types.Height, r
 		vote := r.forger.sign(withValue(proof.Header.GetStatement(types.Prevote, proof.Commit.Round+1), number), validator)
 		r.plan.Votes = append(r.plan.Votes, plannedVote{AtHeight: atHeight, Vote: vote, Recipients: recipients})
 	}
-	return r.newOffense(r.getName(validator), voteHeight, types.Equivocation.String()), r.publishPlan()
+	return r.declareOffense(validator, voteHeight, types.Equivocation), r.publishPlan()
 }
 
 func (r *run) checkNewOffense() error {

@@ -52,6 +52,13 @@ func (r *run) startForgery(height types.Height) (*verify.ProofFile, error) {
 	return r.getCommitProof(r.getWitness(), tip+2)
 }
 
+// declareForgery declares an offense of every faulty validator.
+func (r *run) declareForgery(height types.Height, class types.EvidenceClass) {
+	for _, index := range r.faulty {
+		r.declareOffense(index, height, class)
+	}
+}
+
 // runWhileStalled calls step while the faulty validators are frozen.
 func (r *run) runWhileStalled(step func() error) error {
 	if err := cmp.Or(r.cluster.Pause(r.getNames(r.faulty)...), r.waitUntilStalled(r.getWitness())); err != nil {
@@ -65,6 +72,7 @@ func (r *run) runLunatic() error {
 	if err != nil {
 		return err
 	}
+	r.declareForgery(genuine.GetHeight(), types.Lunatic)
 	falseState := r.forger.forgeCommit(genuine, r.faulty, func(header *types.Header) { header.Context.StateRoot = crypto.HashBytes([]byte("false state")) })
 	forgedSet, err := r.forgeValidatorSet(genuine)
 	if err != nil {
@@ -114,6 +122,7 @@ func (r *run) forgeValidatorSet(genuine *verify.ProofFile) (*verify.ProofFile, e
 		return nil, err
 	}
 	last := len(genuine.EpochProofs) - 1
+	r.declareForgery(genuine.EpochProofs[last].Header.Context.Height, types.Lunatic)
 	cutoff := r.forger.forgeCommit(&verify.ProofFile{CommitProof: verify.CommitProof{Header: genuine.EpochProofs[last].Header}}, r.faulty,
 		func(header *types.Header) { header.Context.NextValidatorsHash = set.GetHash() })
 	forged := impostors.forgeCommit(genuine, signers, func(header *types.Header) { header.Context.ValidatorsHash = set.GetHash() })
@@ -160,6 +169,9 @@ func (r *run) runForwardLunatic() error {
 	if err != nil {
 		return err
 	}
+	// The two forged headers also contradict each other.
+	r.declareForgery(genuine.GetHeight(), types.ForwardLunatic)
+	r.declareForgery(genuine.GetHeight()+leadHeights, types.Lunatic)
 	forgeAhead := func(parentTime types.Time) *verify.ProofFile {
 		return r.forger.forgeCommit(genuine, r.faulty, func(header *types.Header) {
 			header.Context.Height += leadHeights

@@ -180,7 +180,7 @@ func (r *run) plantConflict(planted *plantedVotes, proof *verify.ProofFile, offe
 	case withRemoteDivergence:
 		planted.returning, planted.other = append(planted.returning, sign(agreeing)), append(planted.other, sign(divergent))
 	}
-	planted.offenses = append(planted.offenses, r.newOffense(r.getName(offender), proof.GetHeight(), types.Equivocation.String()))
+	planted.offenses = append(planted.offenses, r.declareOffense(offender, proof.GetHeight(), types.Equivocation))
 }
 
 // checkReturn heals the partition, and requires that every planted conflict is proved and committed in time.

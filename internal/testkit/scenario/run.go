@@ -45,6 +45,8 @@ type run struct {
 	// faulty lists the validators that misbehave, and branches the honest witnesses of each branch.
 	faulty   []int
 	branches [][]int
+	// declaredOffenses are those that the scenario has signed for the faulty validators.
+	declaredOffenses []offense
 	// faultyFirms is set only in an attack.
 	faultyFirms []string
 	// attackStartHeight is the tip when the attack starts, and demotedShare the highest demoted faulty power since then.

@@ -70,7 +70,7 @@ type definition struct {
 var definitions = []definition{
 	equivocationScenario, lunaticScenario, forwardLunaticScenario, amnesiaScenario, forkDescendantsScenario,
 	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario, diskRollbackScenario, noQuorumScenario, settlementScenario, chaosScenario,
-	clientFaultsScenario, proposerCaptureScenario, transferCensorshipScenario, withholdingScenario, invalidVotesScenario, resourceExhaustionScenario,
+	recoveryScenario, clientFaultsScenario, proposerCaptureScenario, transferCensorshipScenario, withholdingScenario, invalidVotesScenario, resourceExhaustionScenario,
 	mixedAttacksScenario,
 }
 

@@ -140,7 +140,7 @@ func checkOutputAsAnAuditor(t *testing.T, directory string) {
 	}
 }
 
-func TestCheckerFailsAnAccusationOfAnHonestValidator(t *testing.T) {
+func TestCheckerFailsAnAccusationOfAnHonestValidatorOrOfAnotherOffense(t *testing.T) {
 	options := NewDefaultOptions()
 	options.OutputDirectory, options.AccountCount, options.Rate = t.TempDir(), 100, 10
 	if err := options.applyDefaults(); err != nil {
@@ -152,17 +152,24 @@ func TestCheckerFailsAnAccusationOfAnHonestValidator(t *testing.T) {
 	}
 	defer r.cancel()
 	r.faulty = []int{0}
-	for signer, expectedFailureCount := range []int{0, 1} {
+	r.declareOffense(0, 1, types.Equivocation)
+	r.declareOffense(0, 2, types.Lunatic)
+	for _, test := range []struct {
+		signer               int
+		height               types.Height
+		expectedFailureCount int
+	}{{0, 1, 0}, {1, 1, 1}, {0, 2, 1}, {0, 3, 1}} {
 		sign := func(value int) types.EvidenceStatement {
-			vote := r.forger.sign(withValue(types.Statement{Type: types.Prevote, Height: 1}, value), signer)
+			vote := r.forger.sign(withValue(types.Statement{Type: types.Prevote, Height: test.height}, value), test.signer)
 			return types.EvidenceStatement{SignedStatement: vote, ValidatorsHash: r.validators.GetHash()}
 		}
 		file, err := r.anchor.NewLightClient().NewEvidenceFile(&types.Evidence{First: sign(1), Second: sign(2)})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if r.judgeEvidence("evidence", string(file.Encode())); len(r.report.Failures) != expectedFailureCount {
-			t.Errorf("evidence against validator %d gives failures %q", signer, r.report.Failures)
+		r.report.Failures = nil
+		if r.judgeEvidence("evidence", string(file.Encode())); len(r.report.Failures) != test.expectedFailureCount {
+			t.Errorf("evidence of %+v gives failures %q", test, r.report.Failures)
 		}
 	}
 }
