@@ -431,6 +431,28 @@ func (d *Detector) TakeDivergent(height types.Height) []*Observation {
 	return divergent
 }
 
+// ListUncertified returns up to maxCount verified votes beyond the next height that this node saw directly, and whose
+// statement has no quorum among them. Those with the least power for their statement are the likeliest to diverge, and come first.
+func (d *Detector) ListUncertified(maxCount int) []*Observation {
+	var observations []*Observation
+	powers := map[*statementGroup]types.Power{}
+	for _, height := range d.listHeights(d.IsFuture) {
+		for _, group := range d.records[height].groups {
+			validators := group.observations[0].Validators
+			if powers[group] = validators.SumPower(group.verifiedSigners); !group.isSeenDirectly || validators.IsQuorum(powers[group]) {
+				continue
+			}
+			for _, observation := range group.observations {
+				if observation.IsVerified && observation.Type != types.Proposal {
+					observations = append(observations, observation)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(observations, func(left, right *Observation) int { return cmp.Compare(powers[left.group], powers[right.group]) })
+	return observations[:min(len(observations), maxCount)]
+}
+
 // ResetForwards makes the observations of height count as forwarded only if isForwarded says so. A load takes the stored ones as
 // forwarded, which they are not if the decision of the height was unknown, or if the node stopped first.
 func (d *Detector) ResetForwards(height types.Height, isForwarded func(*types.EvidenceStatement) bool) {

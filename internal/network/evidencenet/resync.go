@@ -20,6 +20,8 @@ const (
 	catchUpIntervals = 5
 	// resyncInterval separates two resync requests, and is also added to the age that they ask for.
 	resyncInterval = 10 * time.Second
+	// maxEarlyForwardCount bounds the votes above the tip that one resync forwards. Further ones wait for the catch-up.
+	maxEarlyForwardCount = 2 * maxMessageItems
 	// restartHeightCount is the number of the last committed heights whose forwards a crash may have prevented.
 	restartHeightCount = 4
 )
@@ -93,7 +95,12 @@ func (s *Service) checkCatchUp(view *schedule.View, header *types.Header) {
 	s.config.Loop.PostAfter(2*forwardDelay, func() {
 		view := s.getSection().GetView()
 		s.sendMessage(&Message{ResyncAge: age}, s.listResyncPeers(view)...)
-		s.forwarder.forwardVotes(view, s.forwarder.history.listSince(age, wallTime))
+		forwards := s.forwarder.history.listSince(age, wallTime)
+		// Only the catch-up shows which votes above the tip diverge, and it can take longer than an offense may wait.
+		for _, observation := range s.detector.ListUncertified(maxEarlyForwardCount) {
+			forwards = append(forwards, s.forwarder.newForward(observation))
+		}
+		s.forwarder.forwardVotes(view, forwards)
 		s.gossip.unannounced = s.listPoolEntries()
 		s.announceNewEvidence()
 	})

@@ -74,6 +74,26 @@ func TestForwardThatAPartitionDroppedIsRepeatedAfterAStall(t *testing.T) {
 	cluster.expectCommit(offense)
 }
 
+// The node returns with a vote above its tip, so it cannot know that the vote diverges, and its catch-up stops below that height.
+func TestReturningNodeProvesAConflictBeforeItHasCaughtUp(t *testing.T) {
+	const isolated, other, offender, voteHeight = 4, 1, 3, 70
+	cluster := newTestCluster(t, 5, defaults, offender)
+	heal := cluster.isolate(isolated)
+	cluster.runToHeight(voteHeight + 5)
+	agreeing := cluster.getStatement(types.Prevote, voteHeight, 7)
+	cluster.submitVotes(other, cluster.sign(agreeing, offender))
+	cluster.submitVotes(isolated, cluster.sign(withValue(agreeing, 1), offender))
+	getHeight := func() types.Height { return cluster.nodes[isolated].State.GetView().GetHeight() }
+	firstHeight := getHeight()
+	heal()
+	cluster.network.Intercept = func(message *simnet.Message) bool {
+		return message.To != cluster.nodes[isolated].endpoint || message.Channel == transport.Evidence || getHeight() == firstHeight
+	}
+	if cluster.expectCommit(newOffense(offender, voteHeight, types.Equivocation)); getHeight() >= voteHeight {
+		t.Errorf("the node has reached height %d, expected it below %d", getHeight(), voteHeight)
+	}
+}
+
 func TestAnsweredVoteSurvivesAPowerLoss(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 3)
 	cluster.isolate(0)
