@@ -133,6 +133,8 @@ replace_binary v002
 wait_for_height v000 $((stop_height + 2))
 touch stop-load
 for name in v003 v005; do (($(get_height "$name") + 0 < stop_height)) || fail_check "0.4.0 has passed the stop on $name"; done
+# If v005 has not yet backfilled below its snapshot, the new release starts with that gap.
+has_inherited_gap=$(get_status v005 2>&1 | grep -c "This node lacks heights" || true)
 "$new" devnet kill --dir "$devnet" v005
 mv "$devnet/nodes/v005/node.log" v005-before.log
 start_supervised v005
@@ -219,17 +221,11 @@ grep -qF "$named_alarm" "$devnet/nodes/v006/node.log" || fail_check "the convict
 for name in v000 v001 v002 v003 v004 v005; do
   if grep -qF "is backfilling them" "$devnet/nodes/$name/node.log"; then wait_until_ready "$name"; fi
 done
-# The alarm can precede the log line of its snapshot, but not that of the download.
-awk -v named_alarm="$named_alarm" '
-  # v005 installed its snapshot in step 5, before its log was moved, and may restart with that gap.
-  FNR == 1 { has_download = FILENAME ~ /v005.node.log$/; excess_alarm_counts[FILENAME] = -has_download }
-  /downloading snapshot/ { has_download = 1 }
-  /installed a snapshot/ { excess_alarm_counts[FILENAME]-- }
-  has_download && /ALARM: This node lacks heights, and is backfilling them/ { excess_alarm_counts[FILENAME]++; next }
+awk -v named_alarm="$named_alarm" -v has_inherited_gap="$has_inherited_gap" '
+  FNR == 1 { has_gap = has_inherited_gap && FILENAME ~ /v005.node.log$/ }
+  /installing a snapshot/ { has_gap = 1 }
+  has_gap && /ALARM: This node lacks heights, and is backfilling them/ { has_gap = 0; next }
   /level=ERROR/ && !index($0, named_alarm) { print; has_error = 1 }
-  END {
-    for (file in excess_alarm_counts) if (excess_alarm_counts[file] > 0) { print file " has more alarms of a gap than snapshots"; has_error = 1 }
-    exit has_error
-  }' "$devnet"/nodes/*/node.log || fail_check "a node logged an error"
+  END { exit has_error }' "$devnet"/nodes/*/node.log || fail_check "a node logged an error"
 "$new" devnet down --dir "$devnet" >/dev/null
 PATH=$work/new:$PATH bash "$old_source/examples/nodejs/run.sh" | tail -n 1

@@ -135,6 +135,7 @@ func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, check
 			done(err)
 			return
 		}
+		r.config.Logger.Info("installing a snapshot", "height", height) // From the next step on, the node raises the alarm of its gap.
 		if r.haltOnError(r.stagingErr) || r.haltOnError(r.Store.ResetTip(commit)) || r.haltOnError(r.Store.SaveStagedSnapshot(height)) {
 			done(r.counters.HaltCause)
 			return
