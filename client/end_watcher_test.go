@@ -113,18 +113,11 @@ func TestWaitOutlastsAnOutageAndAPrunedFeed(t *testing.T) {
 func TestEndedWaitLeavesTheResultOpen(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, longWindow)
-	c := f.newClient(0)
+	c := f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Minute}) // A hedged lookup could end at another node.
 	results := f.settleEach(c, newWaitingRows(2))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancelled, closed := startWaitForEnds(ctx, c, results[:1]), startWaitForEnds(t.Context(), c, results[1:])
-	f.waitUntil(func() bool {
-		// On a slow machine, a hedged lookup ends at another node.
-		referenceCount := 0
-		for _, node := range f.nodes {
-			referenceCount += int(node.endReferenceCount.Load())
-		}
-		return referenceCount >= 2
-	})
+	f.waitUntil(func() bool { return f.nodes[0].endReferenceCount.Load() >= 2 })
 	if cancel(); !errors.Is(<-cancelled, context.Canceled) {
 		t.Error("the wait has not returned the cause of its context")
 	}

@@ -29,6 +29,26 @@ func (w slowWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// TestResponseThatIsStillArrivingIsNotRequestedAgain has the exact times. This test covers the path of a repeated row to that rule.
+func TestReceiptThatIsStillArrivingIsNotRequestedAgain(t *testing.T) {
+	const downloadHedgeDelay = 8 * time.Second
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	first := f.settle(f.newClient(0), newRow(0, "paid", 1))
+	startTime := time.Now()
+	var requestCount, earlyCount atomic.Int64
+	f.setFaults(nodeFaults{receiptTransferTime: 4 * time.Second, checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
+		if requestCount.Add(1) > 1 && time.Since(startTime) < downloadHedgeDelay {
+			earlyCount.Add(1)
+		}
+		return nil
+	}})
+	if f.requireSamePositions(first, f.settle(f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Second}), newRow(0, "paid", 1))); earlyCount.Load() > 0 {
+		t.Errorf("the receipt was requested %d further times within %v, expected none", earlyCount.Load(), downloadHedgeDelay)
+	}
+}
+
 func TestNodeThatTricklesItsResponseCannotHoldARead(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

@@ -31,7 +31,7 @@ func TestManyReferencesNeedNoLookupEach(t *testing.T) {
 	c.requireSuccess(err)
 	expected = append(expected, opened)
 
-	reader, lookupCount := c.newCountingClient("/GetTransfer", func(*client.Config) {})
+	reader, lookupCount := c.newCountingClient("/GetTransfer", client.Options{}, func(*client.Config) {})
 	references := make([]string, len(expected)+1)
 	for index := range references {
 		references[index] = fmt.Sprint("row-", index)
@@ -48,7 +48,7 @@ func TestManyReferencesNeedNoLookupEach(t *testing.T) {
 }
 
 // newCountingClient returns a client, and the number of its calls whose path ends with pathSuffix.
-func (c *cluster) newCountingClient(pathSuffix string, changeConfig func(*client.Config)) (*client.Client, *atomic.Int64) {
+func (c *cluster) newCountingClient(pathSuffix string, options client.Options, changeConfig func(*client.Config)) (*client.Client, *atomic.Int64) {
 	config, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
 	c.requireSuccess(err)
 	changeConfig(&config)
@@ -71,7 +71,7 @@ func (c *cluster) newCountingClient(pathSuffix string, changeConfig func(*client
 		})
 		c.requireSuccess(err)
 	}
-	reader, err := client.New(config, client.Options{HedgeDelay: time.Minute}) // A hedge on a busy machine would count too.
+	reader, err := client.New(config, options)
 	c.requireSuccess(err)
 	c.t.Cleanup(func() { _ = reader.Close() })
 	return reader, callCount
@@ -85,7 +85,8 @@ func TestManyAccountsNeedOneCurrentCopyWithoutAnOwnNode(t *testing.T) {
 			ids, options.Accounts = append(ids, id), append(options.Accounts, tablefile.Account{ID: id, Firm: getFirmName(0), Asset: usd})
 		}
 	})
-	reader, readCount := c.newCountingClient("/GetAccounts", func(config *client.Config) {
+	// On a busy machine, a hedge would count like a second copy.
+	reader, readCount := c.newCountingClient("/GetAccounts", client.Options{HedgeDelay: time.Minute}, func(config *client.Config) {
 		config.Keys = config.Keys[:1]
 		config.Endpoints = slices.DeleteFunc(config.Endpoints, func(endpoint client.Endpoint) bool { return endpoint.Firm == getFirmName(0) })
 	})

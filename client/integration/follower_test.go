@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,14 +30,14 @@ type follower struct {
 }
 
 func (c *cluster) startFollower(initArguments ...string) *follower {
-	apiPort, err := devnet.ReservePorts(1)
+	apiPort, err := devnet.ReservePorts(2)
 	c.requireSuccess(err)
 	apiAddress := fmt.Sprint("127.0.0.1:", apiPort)
 	directory := filepath.Join(c.t.TempDir(), "follower")
 	c.runCommand(0, append([]string{
 		"follower", "init", "--home", directory, "--genesis", filepath.Join(c.Directory, devnet.GenesisFileName),
 		"--accounts-file", filepath.Join(c.Directory, "accounts.bin"), "--set", "api.listen_address=" + apiAddress,
-		"--set", "peer.listen_address=127.0.0.1:0", "--set", "metrics.listen_address=127.0.0.1:0",
+		"--set", "peer.listen_address=127.0.0.1:0", "--set", fmt.Sprint("metrics.listen_address=127.0.0.1:", apiPort+1),
 	}, initArguments...)...)
 	f := &follower{cluster: c, url: "http://" + apiAddress}
 	f.home, err = config.LoadHome(directory)
@@ -84,14 +85,16 @@ func (f *follower) getHeight() types.Height {
 	}
 }
 
-// waitForStatement waits until the follower has every block. One that starts 100 heights late installs a snapshot, and
+// waitUntilReady waits for /readyz, after which no read may fail. A follower that starts 100 heights late installs a snapshot, and
 // serves its API while it backfills.
-func (f *follower) waitForStatement() {
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		_, err := f.client.GetStatement(f.t.Context(), 0, client.StatementRange{}, 0)
-		if err == nil || !strings.Contains(err.Error(), "history_unavailable") || time.Now().After(deadline) {
-			f.requireSuccess(err)
+func (f *follower) waitUntilReady() {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		response, err := http.Get("http://" + f.home.Config.Metrics.ListenAddress + "/readyz")
+		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return
+		}
+		if time.Now().After(deadline) {
+			f.t.Fatalf("the follower is not ready after a minute: response %+v, error %v", response, err)
 		}
 	}
 }
@@ -105,7 +108,7 @@ func TestFollowerServesHistoryThroughRestartsAndValidatorFailures(t *testing.T) 
 	f := c.startFollower("--node-key", filepath.Join(c.Directory, "auditor.key"))
 	checkHistory := func(rowCount int) {
 		t.Helper()
-		f.waitForStatement()
+		f.waitUntilReady()
 		if account, err := f.client.GetAccount(ctx, 0); err != nil || int(account.Balance) != openingBalance-rowCount {
 			t.Fatalf("account = %+v (error: %v) after %d rows", account, err, rowCount)
 		}

@@ -88,7 +88,7 @@ func TestInstructionsOnRealNodes(t *testing.T) {
 
 	// The follower has seen none of these blocks as they committed.
 	f := c.startFollower("--node-key", c.Directory+"/auditor.key")
-	f.waitForStatement()
+	f.waitUntilReady()
 	c.requireStatement(f.client, 0, openingBalance)
 	c.requireStatuses("settled withdrawn", chaintest.Must(f.client.GetTransfer(t.Context(), getFirmName(0), "funded")), chaintest.Must(f.client.GetTransfer(t.Context(), getFirmName(0), "cancelled")))
 

@@ -59,10 +59,13 @@ expect_output '"balance": "998750.00"' zuvaro account get 101 --devnet "$devnet"
 echo "== 6. Settle 500 transfers in batches of 10"
 expect_output '500 transfers, 500 credited' node "$example_directory/benchmark.mjs" "$own_url" "$devnet/keys/firm00.key" 500 10 1
 
-echo "== 7. A row that a posted group has paid is a repeat"
+echo "== 7. A row that a posted group has paid is a repeat, and one that differs from the post is refused"
 zuvaro group post 101:201:5.00:USD 102:201:6.00:USD 101:201:7.00:USD --deadline 1h --reference TRADE-1 --firm firm00 --devnet "$devnet"
 expect_output '"is_repeat":true' pay_invoice 5.00 TRADE-1
 expect_output '"is_repeat":true' pay_invoice 7.00 TRADE-1
+expect_output '"status":"duplicate_reference","is_repeat":false,"differing_field":"amount"' pay_invoice 8.00 TRADE-1
+zuvaro group post 201:101:5.00:USD --deadline 1h --reference TRADE-2 --firm firm00 --devnet "$devnet" || (($? == 3))
+expect_output '"status":"duplicate_reference","is_repeat":false,"differing_field":"kind"' pay_invoice 5.00 TRADE-2
 printf 'debit_account,credit_account,amount,asset,reference\n101,201,7.00,USD,TRADE-1\n' >"$work/row.csv"
 zuvaro transfer submit "$work/row.csv" --devnet "$devnet"
 

@@ -11,7 +11,7 @@ import (
 
 // The caller knows one node and does not retry, so only that node's handover can give it the receipt.
 func TestNodeThatIsToldToStopFinishesItsCalls(t *testing.T) {
-	options := devnettest.NewInitOptions(t, 4)
+	options := devnettest.NewInitOptions(t, 7)
 	options.Parameters.BlockIntervalMs = 1000
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
 	entry, isAnswered, stopErrors := c.Nodes[0], make(chan struct{}), make(chan error, 1)
