@@ -146,14 +146,7 @@ func TestIdleConnectionsDisplaceOnlyEachOther(t *testing.T) {
 
 func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 	const socketCount = 12
-	node := startLimitedNode(t, func(node *testNode, _ *Dependencies) {
-		// On a slow machine, one slot would refuse the calls and close their sockets before they hold the memory.
-		limitShares := node.serverConfig.changeShares
-		node.serverConfig.changeShares = func(config *fairshare.Config) {
-			limitShares(config)
-			config.Lanes[readLane].SlotCount, config.Lanes[readLane].IdleFactor = socketCount, 0
-		}
-	})
+	node := startLimitedNode(t)
 	transfers := make([]types.Transfer, 1000)
 	for index := range transfers {
 		transfers[index] = newTransfer(0, 4, 1, fmt.Sprint(index))
@@ -161,10 +154,13 @@ func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 	node.commitBatches(node.SignTransfers(0, 0, transfers...))
 	const body = `{"firm":"firm00","include_proofs":true}`
 	var sockets []net.Conn
-	for range socketCount { // Each sends more requests than the socket's buffers hold answers.
-		sockets = append(sockets, node.sendRaw(strings.Repeat(formatRequest(zuvarov1connect.QueryServiceReadFeedProcedure, node.signFirmToken(0), body, len(body)), 16)))
-	}
-	node.waitForRefusal("firm00", "memory")
+	node.waitUntil("firm00 is refused for its memory", func() bool {
+		// Each sends more requests than the socket's buffers hold answers. On a slow machine, the lane refuses some and closes their sockets.
+		for len(sockets) < socketCount+int(node.sumMetric("zuvaro_api_refusals_total", "firm00", "read lane")) {
+			sockets = append(sockets, node.sendRaw(strings.Repeat(formatRequest(zuvarov1connect.QueryServiceReadFeedProcedure, node.signFirmToken(0), body, len(body)), 16)))
+		}
+		return node.sumMetric("zuvaro_api_refusals_total", "firm00", "memory") > 0
+	})
 	node.expectPayment(node.signFirmToken(1))
 	if _, err := callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: "firm01"}, node.signFirmToken(1)); err != nil {
 		t.Errorf("another firm's read failed: %v", err)

@@ -189,6 +189,25 @@ func TestBundleOfARetiredAttesterIsAttestedAgainDespiteFailedRequests(t *testing
 	})
 }
 
+// The API tests slow the bundler's clock, because they commit by hand.
+func TestOnlyAStallOfTheChainIsCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNode(t)
+		for index, extraDelay := range append(make([]time.Duration, 10), 5*time.Second) {
+			transfers := make([]types.Transfer, 1000) // An idle chain is never congested.
+			for rowIndex := range transfers {
+				transfers[rowIndex] = chaintest.NewTransfer(0, 1, 1, fmt.Sprint("row-", index, "-", rowIndex))
+			}
+			batch := n.SignTransfers(0, types.Height(index), transfers...)
+			n.submitBatch(batch)
+			time.Sleep(100*time.Millisecond + extraDelay)
+			if n.commitBatches(batch); n.IsCongested() != (extraDelay > 0) {
+				t.Fatalf("congestion is %t after height %d, which was %v late", n.IsCongested(), index+1, extraDelay)
+			}
+		}
+	})
+}
+
 func TestBatchThatCommitsAtASkippedHeightIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startTestNode(t)

@@ -18,12 +18,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
@@ -118,8 +120,25 @@ func copyFormatFixture(t *testing.T, release string) formatFixture {
 	for _, path := range f.listFiles("*/*.key") {
 		requireNoError(t, os.Chmod(path, 0o600))
 	}
+	f.expectCopiedMark()
 	adoptCopiedMark(t, f.getPath("home"))
 	return f
+}
+
+// expectCopiedMark requires that the release's signer mark, if it has one, is readable and counts as a copy.
+func (f formatFixture) expectCopiedMark() {
+	path := filepath.Join(f.getPath("home"), config.NewDefault().SignerMarkFile)
+	if _, err := os.Stat(path); err != nil {
+		return
+	}
+	requireNoError(f.t, os.Chtimes(path, time.Time{}, time.Unix(0, 0))) // A restore keeps the older time of modification.
+	file, mark, err := signermark.Open(vfs.OS{}, path, chaintest.Must(config.ReadGenesis(f.getPath("home/genesis.json"))).GetChainID())
+	requireNoError(f.t, err)
+	defer file.Close()
+	hasBirthTime := !chaintest.Must(signermark.ReadOrigin(vfs.OS{}, path)).BirthTime.IsZero()
+	if mark == nil || mark.Position.Height < 20 || (hasBirthTime && !file.IsCopy()) {
+		f.t.Errorf("the mark is %+v, and a copy: %t; expected a copy from height 20 on", mark, file.IsCopy())
+	}
 }
 
 func (f formatFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
