@@ -65,6 +65,8 @@ type nodeFaults struct {
 	checkDelay   time.Duration
 	checkError   zuvarov1.ErrorCode
 	rewriteCheck func(*zuvarov1.CheckReferencesResponse)
+	// lookupError fails each GetTransfer.
+	lookupError zuvarov1.ErrorCode
 	// checkReceiptRequest, if set, precedes each GetReceipts. Its error is the answer.
 	checkReceiptRequest func(*zuvarov1.GetReceiptsRequest) error
 	// receiptTransferTime is how long the body of each GetReceipts response takes.
@@ -424,6 +426,9 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 }
 
 func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest]) (*connect.Response[zuvarov1.GetTransferResponse], error) {
+	if code := n.faults.Load().lookupError; code != 0 {
+		return nil, newCallError(code)
+	}
 	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
 	var uses []types.Position
 	key := referenceKey{firm, request.Msg.GetReference()}

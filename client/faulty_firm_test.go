@@ -205,6 +205,25 @@ func TestCredentialErrorOfOneNodeIsNeverARefusal(t *testing.T) {
 	}
 }
 
+func TestLastRefusalOfAFaultyFirmIsNotTheErrorOfARead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	row := newRow(0, "paid", 1)
+	f.settle(f.newClient(0), row)
+	f.setFaults(nodeFaults{lookupError: zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED})
+	for _, falseCode := range []zuvarov1.ErrorCode{zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND, zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER} {
+		f.setFaults(nodeFaults{lookupError: falseCode, roundTrip: 100 * time.Millisecond}, 3)
+		c := f.newClient(0)
+		_, transferErr := c.GetTransfer(t.Context(), row.Firm, "paid")
+		_, legsErr := c.GetLegs(t.Context(), row.Firm, "paid")
+		for _, err := range []error{transferErr, legsErr} {
+			if nodeError, isRefusal := errors.AsType[*client.NodeError](err); !isRefusal || nodeError.Code != zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+				t.Errorf("beside a firm that answers %s, the error is %v, expected permission_denied", falseCode, err)
+			}
+		}
+	}
+}
+
 func TestCredentialErrorOfEveryNodeIsUnknown(t *testing.T) {
 	f := newFixture(t, longWindow)
 	f.settle(f.newClient(0), newRow(0, "paid", 1))

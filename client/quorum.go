@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -93,9 +94,10 @@ func (q firmQuorum) newError(cause error) error {
 // returns true. It asks as many nodes at once as quorum needs, and a further one after each error or disagreement.
 //
 // A node with a wiped disk or a skewed clock refuses valid requests. So no refusal ends the pass, and the
-// error is permanent only if a quorum of other firms refused, or an own node did and no candidate is left.
+// error is permanent only if a quorum of other firms refused with its code, or an own node did and no candidate is left.
 func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum firmQuorum, addAnswer func(*node, T) (isComplete bool)) error {
-	var answeredNodes, refusingNodes []*node
+	var answeredNodes []*node
+	var refusals []answer[T]
 	var refusal, transientErr, historyErr error
 	isComplete, send := false, r.send
 	r.ownFirm = quorum.ownFirm
@@ -123,7 +125,7 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 				return askNodesAgain
 			}
 		case isPermanent(answer.err):
-			refusal, refusingNodes = answer.err, append(refusingNodes, answer.node)
+			refusal, refusals = answer.err, append(refusals, answer)
 		case lacksHistory(answer.err):
 			if historyErr == nil { // Own nodes come first, and know most.
 				historyErr = answer.err
@@ -134,15 +136,35 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 		return askNextNode
 	})
 	isExhausted := transientErr == nil && timeoutErr == nil && len(answeredNodes) == 0
-	switch {
-	case isComplete:
+	if isComplete {
 		return nil
-	case quorum.isReachedByOtherFirms(refusingNodes), isExhausted && quorum.isReachedBy(refusingNodes):
-		return refusal
+	}
+	agreedRefusal := findAgreedRefusal(refusals, quorum.isReachedByOtherFirms)
+	if agreedRefusal == nil && isExhausted {
+		agreedRefusal = findAgreedRefusal(refusals, quorum.isReachedBy)
+	}
+	switch {
+	case agreedRefusal != nil:
+		return agreedRefusal
 	case isExhausted && refusal == nil && historyErr != nil:
 		return historyErr
 	case refusal == nil && transientErr != nil && len(answeredNodes) == 0:
 		return transientErr // It may name a retry delay.
 	}
 	return quorum.newError(cmp.Or(refusal, transientErr, timeoutErr, historyErr, fmt.Errorf("%d nodes answered", len(answeredNodes))))
+}
+
+// findAgreedRefusal returns the first of refusals whose code is that of nodes for which isReachedBy holds, or nil.
+func findAgreedRefusal[T any](refusals []answer[T], isReachedBy func([]*node) bool) error {
+	nodesByCode := map[zuvarov1.ErrorCode][]*node{}
+	for _, refusal := range refusals {
+		code := getErrorCode(refusal.err)
+		nodesByCode[code] = append(nodesByCode[code], refusal.node)
+	}
+	for _, refusal := range refusals {
+		if isReachedBy(nodesByCode[getErrorCode(refusal.err)]) {
+			return refusal.err
+		}
+	}
+	return nil
 }
