@@ -57,6 +57,8 @@ One kind is a vote on the returning validator and another elsewhere, and the fir
 Each offense now counts from the last height at which none of the nodes that can find it listed it, and never from before the heal. All must still be proved within 10 s of the heal.
 Beside four busy loops on two cores, four runs had 3 or 4 heights, where the old count was 18 to 31. A wrong guess: without catch-up's pause after small blocks, the old count was no lower.
 
+That change is undone: the scenario counts from the heal again, and [the conflict no longer waits for the catch-up](bugs/returning-validator-waits-for-catch-up.md).
+
 ## After 0.5.0
 
 Model testers read these changes. Tests that only expect a new text, exit status or final empty line are left out.
@@ -66,7 +68,7 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | `TestOperatorsResumeAChainThatLostItsSignerRecords` | A mark no longer waives the flags | Stricter |
 | `TestCertifiedBlockWithAnInvalidEntryIsSyncedAndReplayedWithAnAlarm` | It required the false conviction | It requires none |
 | `TestFailedSyncFailsTheSubmissionAndItsRepeatIsDurable` | For a fork it expects the evidence instead of an error | Equal |
-| `TestOnlyOverAThirdOfThePowerOverrulesTheClock` | Its check that a poll needs a third moved to another test | It now covers only the minute after a poll that confirmed the clock |
+| `TestOnlyOverAThirdOfThePowerOverrulesTheClock` | Its check that a poll needs a third moved to another test | Equal; see [the review](#the-review-of-the-loosened-checks) |
 | `TestRandomFaultsAcrossTheUpgradeToProtocol5` | After two seeds failed, it accepted protocol 4 from round 8 on. [The rule has changed](protocol-5.md#the-switch), and it requires protocol 5 again | Restored |
 | `TestFailedListingIsRetriedAndDoesNotStopArchiving` | `Verify` must fail without a listing | Stricter |
 | `TestLargeSetIsAskedInSmallTiers` | Now `TestLargeSetIsAskedInSmallWaves` | Equal |
@@ -75,6 +77,10 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | `startProtocolNode` of the API tests | The bundler's clock runs 100 times slower, because the tests commit by hand | Weaker: it would hide a false stall |
 | `TestEndedWaitLeavesTheResultOpen` | It counts the lookups of all nodes | Slightly weaker: a hedged lookup can end its setup early |
 | `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Stricter: `TestCatchUpWithoutSpareCapacityIsBoundOnlyByExecution` allows 1.5 s beyond the execution |
+| The fixture of the format tests | It adopts the copied mark of 0.5.0 | Restored; see [the review](#the-review-of-the-loosened-checks) |
+| `startProtocolNode` of the API tests | The bundler's clock runs 100 times slower, because the tests commit by hand | It would hide a false stall, which a test of the bundler now finds |
+| `TestEndedWaitLeavesTheResultOpen` | It counts the lookups of all nodes | Restored |
+| `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Slightly weaker: nothing tests the speed of catch-up without spare capacity |
 | `TestParentThatNeverHasTheBlockDelaysCatchUpOnce`, `TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers` | Blocks no longer come from tree parents. `TestFaultyMemberDelaysCatchUpForABoundedTime` has the first one's 7 s, also for a lying and a refusing member. The second allows 1.5 copies instead of 2 | Equal or stricter |
 | The `own_legs_only` check of the black-box checker | It let a group's signer read another signer's row only by reference. [Nodes now serve it by position too](bugs/counterparty-cannot-read-every-leg.md), as the API's page promises to submitters, so the check does not depend on the kind of read | As strict as that page. A reader that has signed no row of the group still fails, and the seeded defect is still caught |
 | `TestOverloadCostsOnlyTheExcess`, without admission | Its entry nodes gather batches into bundles, because [its limit was above the capacity for single ones](credit-and-pacing.md#a-test-that-needed-the-first-blocks-overshoot) | At first weaker. The case with a bundle for each batch is back, with the same checks and 90% of its own capacity |
@@ -85,8 +91,37 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | The test of an idle firm's credit in a stall | Now `TestQuietFirmKeepsTheColdWindowThroughStalls`: the rule was reversed on purpose | It bounds the window on both sides, instead of fixing it |
 | The tests of the SDK's node pool | A steady lag [no longer marks a node down](lagging-entry-nodes.md#design) | Equal |
 | The test of an unmarked block at the stop for protocol 5 | Replaced with [the rule](protocol-5.md#the-switch) | Stricter |
-| `TestManyReferencesNeedNoLookupEach` | It suppresses hedged calls | Slightly weaker |
+| `TestManyReferencesNeedNoLookupEach` | It suppressed hedged calls | Restored |
 | `TestEndAndPayloadAreReadFromAPartOfAnOldBlock`, and the test of a settled trade with an unreadable leg | [A trade's parties read every leg](bugs/counterparty-cannot-read-every-leg.md) | Stricter |
 | `TestGatewaySettlesEachUETROnce`, again | A status request that states neither amount nor payee expects `PDNG` instead of `ACCC` | It follows the changed rule |
 | `TestNextReferenceOfASeriesIsNotRefused` | It has its own copy of the rule that refuses a row | It would miss a change of that rule |
 | `TestUnknownWordAtANumberHidesIt`, and three other expected failures | The three are assertions now; the first has a successor for counting notes | Stricter |
+
+## The review of the loosened checks
+
+A model that wrote none of these changes reviewed those of 0.5.0 and after. "Starved" is two cores beside four busy loops.
+
+| Check or promise | Verdict | Now | Evidence |
+|---|---|---|---|
+| `partition-return` counted from the detection | Weaker | From the heal, with [a fix](bugs/returning-validator-waits-for-catch-up.md) | Starved, 7 to 19 heights before the fix, and 7 after it |
+| The 20 heights counted from a verification and a message's arrival | Weaker | From when an honest node has seen the offense and can reach a quorum | A witness that is 25 blocks away [cannot be helped](bugs/short-blocks-outrun-evidence.md), and is now listed as unpreventable |
+| The block share needed "processors that keep up" | No further assumption, and its check was never changed | Part of *timely links* | A proposer that misses the timeout looks like a dead one, whose turn must pass. [Starved runs](bugs/block-share-on-a-starved-machine.md) fail as often without an attack |
+| `archive verify` exempts a firm's last shards, and checks those from before protocol 4 only against each other | Weaker, and still so | Unchanged | By reading: no manifest states how many shards exist, and no state commits to the old ones |
+| Two checks ignored the disk alarm | Weaker | [Already restored](bugs/disk-alarm-counts-reserved-blocks.md) | |
+| The upgrade check took a gap's alarm in any order, and one more of v005 | Weaker | The alarm must follow the new log line `installing a snapshot`. v005 has a further one only if its status showed the gap before its restart | |
+| The settlement scenario stops its plain load first | Weaker: nothing dated its last reads, and its feed pages were large | The settlement clients' own answers date all reads, and pages have 64 entries again | |
+| It has at most 256 open operations | The old test was wrong, and no check depends on the bound | Kept; the report counts the skipped operations | On two idle cores none is skipped. Starved and without the bound, its recorder took the processor from another test, which never drained |
+| `TestResponseThatIsStillArrivingIsNotRequestedAgain` moved to a simulated clock | The old one was wrong: after 8 s a second request is right. The new one omits the path from a repeated row | `TestReceiptThatIsStillArrivingIsNotRequestedAgain` is the old test, for the first 8 s | Both fail if a download counts as silence |
+| Two follower tests retried a statement for 2 minutes | Weaker: they would pass a follower that is ready too early | They wait for `/readyz`, and then have one attempt | |
+| The test of unread responses had 12 slots | Weaker | One slot. It replaces the sockets that the lane refuses | A call that keeps its turn while it writes passed the package's short tests, and fails now |
+| The handover test had 4 validators | Weaker | 7 | |
+| The Node.js example did not check a row that differs from a post | Weaker | Its script checks another amount and a pending post, on real nodes | |
+| `-short` skips about 115 tests | Equal in CI, whose test stage has no `-short`, and whose race stage does not skip them | Unchanged | |
+| `startProtocolNode` slows the bundler's clock | The old setup was wrong: a test that commits by hand stalls its chain | Kept. `TestOnlyAStallOfTheChainIsCongestion` runs the bundler on a simulated clock | It fails if that clock is five times too fast, and with a quarter of the stall time |
+| `TestEndedWaitLeavesTheResultOpen` | Weaker | The old condition, without hedges | |
+| `TestManyReferencesNeedNoLookupEach` | Weaker; only the test beside it counts so closely that a hedge matters | Default hedging again | |
+| `TestOnlyOverAThirdOfThePowerOverrulesTheClock` | The old rule [stalled the chain](bugs/slow-clock-stalls-chain.md); the two tests are as strict | Unchanged | They fail if a poll needs any power, a quarter, or more than all, and if it follows one refusal |
+| The format fixture adopts its mark | Weaker | The mark must first read as a copy. `.ci/upgrade-protocol-5.sh` runs original ones | |
+| Failed or delayed reads passed | Weaker | [One attempt and 15 s](bugs/checks-pass-without-coverage.md#unanswered-reads) | It found [a bug](bugs/last-refusal-chooses-the-error.md) |
+| A faulty validator could be named for any offense | Weaker in the scenarios; the black-box checker always needed the declared offense | Validator, height and class must be staged, also in pending evidence. A twin is a live replica, so it may commit any offense from its split on | `TestCheckerFailsAnAccusationOfAnHonestValidatorOrOfAnotherOffense` |
+| No test asserted the recovery times | A gap | `scenario recovery` | At 100 transfers a second on two cores, commits resumed within 0.4 s and votes within 1.9 s. Starved, commits resumed within 1.3 s |
