@@ -73,14 +73,10 @@ Model testers read these changes. Tests that only expect a new text, exit status
 | `TestFailedListingIsRetriedAndDoesNotStopArchiving` | `Verify` must fail without a listing | Stricter |
 | `TestLargeSetIsAskedInSmallTiers` | Now `TestLargeSetIsAskedInSmallWaves` | Equal |
 | `TestDailyThresholdBoundsTheSumOfAnOffsetSet`, `TestRandomInstructionsKeepTheInvariants` | In protocol 5 a row waits for a second key instead of ending | At first weaker, which hid [a bug](bugs/unapproved-row-blocks-offsetting.md); now equal |
-| The fixture of the format tests | It adopts the copied mark of 0.5.0 | It does not test the detection of copies |
-| `startProtocolNode` of the API tests | The bundler's clock runs 100 times slower, because the tests commit by hand | Weaker: it would hide a false stall |
-| `TestEndedWaitLeavesTheResultOpen` | It counts the lookups of all nodes | Slightly weaker: a hedged lookup can end its setup early |
 | `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Stricter: `TestCatchUpWithoutSpareCapacityIsBoundOnlyByExecution` allows 1.5 s beyond the execution |
 | The fixture of the format tests | It adopts the copied mark of 0.5.0 | Restored; see [the review](#the-review-of-the-loosened-checks) |
 | `startProtocolNode` of the API tests | The bundler's clock runs 100 times slower, because the tests commit by hand | It would hide a false stall, which a test of the bundler now finds |
 | `TestEndedWaitLeavesTheResultOpen` | It counts the lookups of all nodes | Restored |
-| `TestCatchUpWithoutSpareCapacityPausesButOutrunsTheChain` | Deleted with [the pause](recovery-traffic.md) that it required | Slightly weaker: nothing tests the speed of catch-up without spare capacity |
 | `TestParentThatNeverHasTheBlockDelaysCatchUpOnce`, `TestValidatorsThatReturnTogetherDownloadEachBlockOnceFromTheOthers` | Blocks no longer come from tree parents. `TestFaultyMemberDelaysCatchUpForABoundedTime` has the first one's 7 s, also for a lying and a refusing member. The second allows 1.5 copies instead of 2 | Equal or stricter |
 | The `own_legs_only` check of the black-box checker | It let a group's signer read another signer's row only by reference. [Nodes now serve it by position too](bugs/counterparty-cannot-read-every-leg.md), as the API's page promises to submitters, so the check does not depend on the kind of read | As strict as that page. A reader that has signed no row of the group still fails, and the seeded defect is still caught |
 | `TestOverloadCostsOnlyTheExcess`, without admission | Its entry nodes gather batches into bundles, because [its limit was above the capacity for single ones](credit-and-pacing.md#a-test-that-needed-the-first-blocks-overshoot) | At first weaker. The case with a bundle for each batch is back, with the same checks and 90% of its own capacity |
@@ -113,7 +109,7 @@ A model that wrote none of these changes reviewed those of 0.5.0 and after. "Sta
 | It has at most 256 open operations | The old test was wrong, and no check depends on the bound | Kept; the report counts the skipped operations | On two idle cores none is skipped. Starved and without the bound, its recorder took the processor from another test, which never drained |
 | `TestResponseThatIsStillArrivingIsNotRequestedAgain` moved to a simulated clock | The old one was wrong: after 8 s a second request is right. The new one omits the path from a repeated row | `TestReceiptThatIsStillArrivingIsNotRequestedAgain` is the old test, for the first 8 s | Both fail if a download counts as silence |
 | Two follower tests retried a statement for 2 minutes | Weaker: they would pass a follower that is ready too early | They wait for `/readyz`, and then have one attempt | |
-| The test of unread responses had 12 slots | Weaker | One slot. It replaces the sockets that the lane refuses | A call that keeps its turn while it writes passed the package's short tests, and fails now |
+| The test of unread responses had 12 slots | Weaker | It keeps them: with one it timed out under the race detector. `TestUnreadResponseHoldsNoSlotOfItsLane` has one slot | A call that keeps its turn while it writes passed the package's short tests. It fails with one slot, and in the new test |
 | The handover test had 4 validators | Weaker | 7 | |
 | The Node.js example did not check a row that differs from a post | Weaker | Its script checks another amount and a pending post, on real nodes | |
 | `-short` skips about 115 tests | Equal in CI, whose test stage has no `-short`, and whose race stage does not skip them | Unchanged | |

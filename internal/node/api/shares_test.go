@@ -146,7 +146,14 @@ func TestIdleConnectionsDisplaceOnlyEachOther(t *testing.T) {
 
 func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 	const socketCount = 12
-	node := startLimitedNode(t)
+	node := startLimitedNode(t, func(node *testNode, _ *Dependencies) {
+		// On a slow machine, one slot would refuse the calls and close their sockets before they hold the memory.
+		limitShares := node.serverConfig.changeShares
+		node.serverConfig.changeShares = func(config *fairshare.Config) {
+			limitShares(config)
+			config.Lanes[readLane].SlotCount, config.Lanes[readLane].IdleFactor = socketCount, 0
+		}
+	})
 	transfers := make([]types.Transfer, 1000)
 	for index := range transfers {
 		transfers[index] = newTransfer(0, 4, 1, fmt.Sprint(index))
@@ -154,13 +161,10 @@ func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 	node.commitBatches(node.SignTransfers(0, 0, transfers...))
 	const body = `{"firm":"firm00","include_proofs":true}`
 	var sockets []net.Conn
-	node.waitUntil("firm00 is refused for its memory", func() bool {
-		// Each sends more requests than the socket's buffers hold answers. On a slow machine, the lane refuses some and closes their sockets.
-		for len(sockets) < socketCount+int(node.sumMetric("zuvaro_api_refusals_total", "firm00", "read lane")) {
-			sockets = append(sockets, node.sendRaw(strings.Repeat(formatRequest(zuvarov1connect.QueryServiceReadFeedProcedure, node.signFirmToken(0), body, len(body)), 16)))
-		}
-		return node.sumMetric("zuvaro_api_refusals_total", "firm00", "memory") > 0
-	})
+	for range socketCount { // Each sends more requests than the socket's buffers hold answers.
+		sockets = append(sockets, node.sendRaw(strings.Repeat(formatRequest(zuvarov1connect.QueryServiceReadFeedProcedure, node.signFirmToken(0), body, len(body)), 16)))
+	}
+	node.waitForRefusal("firm00", "memory")
 	node.expectPayment(node.signFirmToken(1))
 	if _, err := callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: "firm01"}, node.signFirmToken(1)); err != nil {
 		t.Errorf("another firm's read failed: %v", err)
@@ -169,6 +173,37 @@ func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 		node.check(socket.Close())
 	}
 	node.waitUntil("firm00 holds no memory", func() bool { return node.sumMetric("zuvaro_api_held", "memory", "firm00") == 0 })
+}
+
+func TestUnreadResponseHoldsNoSlotOfItsLane(t *testing.T) {
+	const windowBytes = 64 << 10
+	node := startLimitedNode(t, func(node *testNode, _ *Dependencies) {
+		limitShares := node.serverConfig.changeShares
+		node.serverConfig.changeShares = func(config *fairshare.Config) {
+			limitShares(config)
+			config.Lanes[readLane].IdleFactor = 0 // On a slow machine, the pause after the first call would refuse the second.
+		}
+	})
+	transfers := make([]types.Transfer, 1000)
+	for index := range transfers {
+		transfers[index] = newTransfer(0, 4, 1, fmt.Sprint(index))
+	}
+	node.commitBatches(node.SignTransfers(0, 0, transfers...))
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes}, DisableCompression: true}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	body := strings.NewReader(`{"firm":"firm00","include_proofs":true}`)
+	request := chaintest.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, node.url+zuvarov1connect.QueryServiceReadFeedProcedure, body))
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {credential.FormatHeader(node.signFirmToken(0))}}
+	unread, err := transport.RoundTrip(request)
+	node.check(err)
+	defer unread.Body.Close()
+	if _, err := callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: "firm00"}, node.signFirmToken(0)); err != nil {
+		t.Errorf("the firm's next read failed: %v", err)
+	}
+	if byteCount, _ := io.CopyN(io.Discard, unread.Body, 2*windowBytes); byteCount < 2*windowBytes {
+		t.Errorf("the unread response has %d bytes, expected more than its window of %d", byteCount, windowBytes)
+	}
 }
 
 func TestCallerThatOccupiesItsLaneIsRefusedAndDelaysNoOtherFirm(t *testing.T) {
