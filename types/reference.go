@@ -90,13 +90,19 @@ func (q ReferenceQuery) IsDuplicateOf(other ReferenceQuery) bool {
 // IsUsedBy reports whether outcome answers q. The caller compares the firm. The outcome of a pending group's post does
 // not show its rows, so with a lookalike reference it can answer any terms.
 func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
-	used := outcome.GetReferenceQuery()
 	if outcome.Status == StatusPending {
-		used.Terms = q.Terms
-	} else if q.HasPayeeTerms() {
-		used.Terms = cmp.Or(outcome.Transfer.GetPayeeTerms(), outcome.Transfer.getUnnamedPayeeTerms()|q.Terms&payeeMask)
+		return q.IsDuplicateOf(ReferenceQuery{Reference: outcome.GetReference(), Terms: q.Terms})
 	}
-	return outcome.Status.UsesReference() && q.IsDuplicateOf(used)
+	return outcome.Status.UsesReference() && q.MatchesRow(outcome)
+}
+
+// MatchesRow is IsDuplicateOf for the reference and the transfer of row, whatever its status. q may have payee terms.
+func (q ReferenceQuery) MatchesRow(row *Outcome) bool {
+	used := row.GetReferenceQuery()
+	if q.HasPayeeTerms() {
+		used.Terms = cmp.Or(row.Transfer.GetPayeeTerms(), row.Transfer.getUnnamedPayeeTerms()|q.Terms&payeeMask)
+	}
+	return q.IsDuplicateOf(used)
 }
 
 // IsUsedInBlock is IsUsedBy for an outcome of the block with context, which also covers a post of Protocol1.

@@ -121,7 +121,7 @@ func (t *Tables) hasPendingRow(ctx context.Context, position types.Position, que
 			return false, result.err
 		}
 		for index, row := range result.block.Results.GetPendingRows() {
-			if index == int(position.Index) && query.IsDuplicateOf(row.GetReferenceQuery()) {
+			if index == int(position.Index) && query.MatchesRow(row) {
 				return true, nil
 			}
 		}

@@ -190,6 +190,7 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	c.submitRows(0, "", rows...)
 	c.submitRows(0, "", "310,301,4,USD,SWEEP-1", "101,201,7,USD,INV-333", "101,201,5,USD,000456", "101,401,6,USD,000789")
 	c.runOnline(0, "instruction post 101:201:11:USD --reference POST-9 --deadline 1h --firm firm00")
+	c.runOnline(3, "instruction post 101:201:12:USD 201:101:1:USD --reference OPEN-9 --deadline 1h --firm firm00")
 	expectText(t, c.submitRows(2, "", "101,default,7,USD,PAID inv-333,firm01"), `has made of "INV-333"`)
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	c.runOnline(0, "account close 310 --firm firm02")
@@ -200,6 +201,10 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	expectText(t, c.submitRows(2, "", "101,default,7,USD,PAID INV-333,firm01"), `has made of "INV-333"`)
 	expectText(t, c.submitRows(1, "", "101,default,5,USD,456,firm01"), `is a lookalike of "000456"`)
 	expectText(t, c.submitRows(2, "", "101,default,11,USD,PAID POST-9,firm01"), `has made of "POST-9"`)
+	expectText(t, c.submitRows(1, "", "101,default,11,USD,post-9,firm01"), `is a lookalike of "POST-9"`)
+	expectText(t, c.submitRows(1, "", "101,default,12,USD,open-9,firm01"), `is a lookalike of "OPEN-9"`)
+	expectText(t, c.submitRows(2, "", "101,default,11,USD,PAID post-9,firm01"), `has made of "POST-9"`)
+	c.submitRows(0, "--dry-run", "101,default,13,USD,open-9,firm01")
 	c.submitRows(0, "", "101,default,6,USD,789,firm01") // Its lookalike paid another firm.
 	c.submitRows(0, "--dry-run", "101,default,8,USD,PAID INV-333,firm01")
 	expectText(t, c.submitRows(1, "", "101,default,4,USD,P-1,firm01"), "with a different credit_account")

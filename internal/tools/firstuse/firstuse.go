@@ -22,6 +22,8 @@ type Payment struct {
 	NameErr error
 	// LookupErr says that the reference is used, but no node proved how. The payment must not be sent.
 	LookupErr error
+	// EarlierAction is the first use of the reference or of a lookalike, if that is an action. The outcome of a post does not show its legs.
+	EarlierAction *client.Result
 }
 
 // GetQuery returns the transfer with which client.FindFirstUses finds an earlier use for p.
@@ -87,6 +89,8 @@ func RestoreAccounts(ctx context.Context, c *client.Client, firm string, payment
 			payment.NameErr = nil
 		} else if payment.Matches(first, accounts) {
 			payment.Debit, payment.Credit, payment.NameErr = first.Transfer.Debit, first.Transfer.Credit, nil
+		} else if first != nil && first.Action != nil {
+			payment.EarlierAction = &uses[index]
 		}
 	}
 	return nil

@@ -174,6 +174,9 @@ func (h *historyCheck) restoreAccounts(ctx context.Context, firm string, rows []
 		return err
 	}
 	for index, row := range rows {
+		if payments[index].EarlierAction != nil && h.file.message == nil {
+			h.restoreLeg(ctx, firm, row, &payments[index])
+		}
 		h.recordErrors(row, payments[index].NameErr, payments[index].LookupErr)
 		if debit := payments[index].Debit; debit != row.Debit {
 			h.mutex.Lock()
@@ -183,6 +186,18 @@ func (h *historyCheck) restoreAccounts(ctx context.Context, firm string, rows []
 		row.Debit, row.Credit = payments[index].Debit, payments[index].Credit
 	}
 	return nil
+}
+
+// restoreLeg gives payment, which is that of row, the credit account of the leg of its EarlierAction that it repeats, if any.
+func (h *historyCheck) restoreLeg(ctx context.Context, firm string, row *tablefile.TransferRow, payment *firstuse.Payment) {
+	ends := []client.Result{*payment.EarlierAction}
+	var leg *types.Transfer
+	if payment.LookupErr = h.client.FindEnds(ctx, ends); payment.LookupErr == nil {
+		leg, payment.LookupErr = h.findLiveLeg(ctx, firm, &ends[0], row)
+	}
+	if leg != nil {
+		payment.Credit = leg.Credit
+	}
 }
 
 var errAmbiguousReference = errors.New("was executed earlier, but a spreadsheet turns different references into this text. " +

@@ -253,8 +253,8 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		case earlier.Err != nil:
 			h.recordErrors(suspect.row, nil, fmt.Errorf("an earlier payment may have the original of this reference: %w", earlier.Err))
 		case isPost[index]:
-			var hasLeg bool
-			if hasLeg, err = h.hasLiveLeg(ctx, firm, earlier, suspect.row); hasLeg {
+			var leg *types.Transfer
+			if leg, err = h.findLiveLeg(ctx, firm, earlier, suspect.row); leg != nil {
 				h.recordErrors(suspect.row, suspect.newRefusal(earlier), nil)
 			}
 		case earlier.Status == client.StatusSettled || earlier.IsOpen():
@@ -264,11 +264,11 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 	return err
 }
 
-// hasLiveLeg reports whether a leg of the post earlier, which has settled or still may, is the payment of row.
-func (h *historyCheck) hasLiveLeg(ctx context.Context, firm string, earlier *client.Result, row *tablefile.TransferRow) (bool, error) {
+// findLiveLeg returns the leg of the post earlier that is the payment of row, and has settled or still may, or nil.
+func (h *historyCheck) findLiveLeg(ctx context.Context, firm string, earlier *client.Result, row *tablefile.TransferRow) (*types.Transfer, error) {
 	legs, err := listLiveRows(ctx, h.client, firm, earlier)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	payment, outcomes := h.file.newPayment(row), make([]types.Outcome, len(legs))
 	var accountIDs []types.AccountID
@@ -277,5 +277,8 @@ func (h *historyCheck) hasLiveLeg(ctx context.Context, firm string, earlier *cli
 		accountIDs = append(accountIDs, payment.ListUndecidedAccounts(&outcomes[index])...)
 	}
 	accounts, err := h.client.LookUpAccounts(ctx, accountIDs)
-	return err == nil && slices.ContainsFunc(outcomes, func(leg types.Outcome) bool { return payment.Matches(&leg, accounts) }), err
+	if index := slices.IndexFunc(outcomes, func(leg types.Outcome) bool { return payment.Matches(&leg, accounts) }); err == nil && index >= 0 {
+		return &outcomes[index].Transfer, nil
+	}
+	return nil, err
 }
