@@ -44,7 +44,8 @@ So tripling the limit alone was not safe. Three rules followed:
 - **Preparation stops at the work of a block.** Execution checks the limit in order. A proposer that withheld its first slice could make each validator decode
   and keep 128 MiB of 8-byte rows, at 15 times their size. Found by reading; the earlier limits allowed about 300 MB in that way.
 
-The margin is thin on a busy machine, and was not measured without AVX-512 or with ten million accounts. A consortium of such machines should vote for a lower
+Two later runs of every shape, alternately with `GODEBUG=cpu.avx512f=off`, took at most 1.65 s with AVX-512 and 1.8 s without. Only unfunded waiting rows took longer: 2.1 to 2.5 s either way, and
+[10 s from many firms](bugs/block-of-waiting-rows-takes-ten-seconds.md) until protocol 5 bounded them. So the margin is gone on a busy machine, and was not measured with ten million accounts. A consortium of such machines should vote for a lower
 `max_block_work`. The reference window is the other cost: a third of the turns at the limit fill 1.6 GB.
 
 ## Jobs and buffers

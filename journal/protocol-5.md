@@ -17,6 +17,7 @@ and nothing outside execution keeps a quorum from convicting an honest validator
 | [Trade ids with strokes never match](bugs/stroke-lookalike-trade-never-matches.md) | Sides match by either folded form |
 | [A new row overtakes funded rows](bugs/new-row-overtakes-funded-rows.md) | It joins the queue, [if they need its funds](bugs/funded-rows-stay-queued-and-expire.md) |
 | [Offsetting misses rows in long queues](bugs/offsetting-misses-rows-in-long-queues.md) | It follows credits |
+| [A block of waiting rows takes ten seconds](bugs/block-of-waiting-rows-takes-ten-seconds.md) | A block opens a bounded number of legs |
 | [A queued row fails above its threshold](bugs/queued-row-fails-instead-of-awaiting-approval.md) | It awaits a second key |
 | [A previewed cancellation reveals trades](bugs/cancel-preview-reveals-trades.md) | `not_found` for a firm that is no party |
 | [A house's cycles use a member's share](bugs/house-cycles-use-member-share.md) | A cycle is queued under its house |

@@ -23,18 +23,20 @@ type blockShape struct {
 	// hasUnknownKeys gives each bundle an entry node of its own.
 	hasUnknownKeys bool
 	fields         types.OptionalFields
+	// furtherFirmCount more firms sign batches. One firm alone fills its queue, and its further rows cost less.
+	furtherFirmCount int
 	// newAction replaces the rows of a batch, if it is set.
 	newAction func(rows []action.GroupRow) action.Action
 }
 
 func (s *blockShape) newBundle(fixture *chaintest.Fixture, random *rand.Rand) *types.Bundle {
-	const firm = 0
+	firm := random.IntN(1 + s.furtherFirmCount)
 	batches, options := make([]*types.Batch, s.bundleBatchCount), chaintest.Must(types.NewRowOptions(s.fields))
 	for index := range batches {
-		key := chaintest.GetKey(firm)
-		body := types.BatchBody{Kind: types.TransferBatch, Signers: []types.Signer{{Firm: firm, Key: key.GetPublicKey()}}}
+		key := chaintest.GetKey(uint64(firm))
+		body := types.BatchBody{Kind: types.TransferBatch, Signers: []types.Signer{{Firm: types.FirmID(firm), Key: key.GetPublicKey()}}}
 		for range s.batchRowCount {
-			debit, credit := &fixture.Accounts[random.IntN(len(fixture.Accounts)/benchmarkFirmCount)*benchmarkFirmCount], &fixture.Accounts[random.IntN(len(fixture.Accounts))]
+			debit, credit := &fixture.Accounts[random.IntN(len(fixture.Accounts)/benchmarkFirmCount)*benchmarkFirmCount+firm], &fixture.Accounts[random.IntN(len(fixture.Accounts))]
 			body.Transfers = append(body.Transfers, chaintest.NewTransfer(debit.ID, credit.ID, s.amount, fmt.Sprintf("%010x%s", random.Uint64()>>24, s.referenceSuffix)))
 			body.Transfers[len(body.Transfers)-1].Options = options
 		}
@@ -55,7 +57,7 @@ func (s *blockShape) newBundle(fixture *chaintest.Fixture, random *rand.Rand) *t
 		return fixture.SignBundle(0, batches)
 	}
 	entryKey := crypto.NewEd25519PrivateKey(crypto.GenerateSeed())
-	attestation := types.NewAttestation(fixture.ChainID, types.HashBundle(entryKey.GetPublicKey(), batches), firm, chaintest.GetNodeKey(0))
+	attestation := types.NewAttestation(fixture.ChainID, types.HashBundle(entryKey.GetPublicKey(), batches), types.FirmID(firm), chaintest.GetNodeKey(0))
 	return chaintest.Must(types.NewBundle(fixture.ChainID, entryKey, batches, attestation))
 }
 
@@ -105,10 +107,12 @@ func BenchmarkFullBlock(b *testing.B) {
 		{name: "one-row", batchRowCount: 1, bundleBatchCount: 100, referenceSuffix: strings.Repeat("u", 26), amount: 1},
 		{name: "unknown-keys", batchRowCount: 1, bundleBatchCount: 1, amount: 1, hasUnknownKeys: true},
 		{name: "waiting", batchRowCount: 1024, bundleBatchCount: 1, amount: types.MaxAmount, fields: waitFields},
+		{name: "waiting-firms", batchRowCount: 1024, bundleBatchCount: 1, amount: types.MaxAmount, fields: waitFields, furtherFirmCount: 12},
 		{name: "posts", batchRowCount: types.MaxGroupTransfers, bundleBatchCount: 1, amount: 1, newAction: func(rows []action.GroupRow) action.Action {
 			return &action.PostInstruction{Rows: rows, Deadline: farDeadline, Reserves: true}
 		}},
 		{name: "cycles", batchRowCount: types.MaxLegs / 2, bundleBatchCount: 1, amount: 1, newAction: newCycleOfRows},
+		{name: "cycles-firms", batchRowCount: types.MaxLegs / 2, bundleBatchCount: 1, amount: 1, newAction: newCycleOfRows, furtherFirmCount: 12},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			block := shape.newFullBlock(fixture, fixture.NewState().GetView().Context)

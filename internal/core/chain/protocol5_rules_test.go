@@ -267,6 +267,19 @@ func TestGroupThatIsShortElsewhereHoldsBackNoRowUnlessThereAreMany(t *testing.T)
 	}
 }
 
+// Each row examines 16 groups, so the firm's budget for that ends after 8,192 rows. The others settle in the closing step.
+func TestRowsOfABlockExamineABoundedNumberOfShortGroups(t *testing.T) {
+	const groupCount, rowCount, balance = 16, 8200, 1_000_000
+	c := newFundedChain(t, types.Protocol5, balance)
+	c.isUnchecked = true
+	for range groupCount {
+		c.commit(c.signGroup(newWaitingRow(0, 2, balance/2, c.newReference()), newWaitingRow(1, 2, 2*balance, c.newReference())))
+	}
+	result := c.commitAndReplay(c.signManyRows(rowCount, func(reference string) types.Transfer { return newWaitingRow(0, 3, 1, reference) })...)
+	counts := countStatuses(map[types.Status]int{}, result, types.TransferOutcome)
+	requireEqual(t, "waiting and settled rows", [2]int{counts[types.StatusWaiting], counts[types.StatusSettled]}, [2]int{8, rowCount})
+}
+
 func TestQueuedRowThatExceedsTheDailyThresholdAwaitsAnApproval(t *testing.T) {
 	runInBothProtocols(t, func(c *settlementChain, selectExpected func(string, string) string) {
 		const keyNumber = 100

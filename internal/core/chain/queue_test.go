@@ -3,12 +3,14 @@ package chain_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -288,6 +290,24 @@ func TestFirmsThatExhaustTheBlockBudgetLeaveEachOtherFirmItsShare(t *testing.T) 
 		}
 		requireEqual(t, "expiries by firm", counts, [firmCount]int{2 * share, 2 * share, 2 * share, 2 * share, share, share, share, share})
 	})
+}
+
+func TestBlockOpensOneFullQueueAndThenOnlyTheShareOfEachFirm(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const firmCount, share = 4, 32_768 / 4
+	c := newSettlementChain(t, types.Protocol5, firmCount, func(types.AccountID) types.Amount { return 0 })
+	c.isUnchecked = true
+	signRows := func(firm types.FirmID, count int) []*types.Batch {
+		return c.signManyRows(count, func(reference string) types.Transfer { return newWaitingRow(firm, 3, 1, reference) })
+	}
+	post := &action.PostInstruction{Rows: []action.GroupRow{{Debit: getUSD(1), Credit: getUSD(3), Amount: 1, Asset: chaintest.USD}}, Deadline: farDeadline}
+	last := c.signRows(newWaitingRow(1, 3, 1, "last"))
+	result := c.commitAndReplay(slices.Concat(signRows(0, ledger.MaxFirmOpenLegs), signRows(1, share),
+		[]*types.Batch{last, c.signAs(1, "post", post), c.signRows(newWaitingRow(2, 3, 1, "other"))})...)
+	outcomes := describeOutcomes(result)
+	requireEqual(t, "last outcomes", outcomes[strings.LastIndex(outcomes, "last:"):], "last:queue_full post:queue_full other:waiting")
+	requireEqual(t, "waiting rows", countStatuses(map[types.Status]int{}, result, types.TransferOutcome)[types.StatusWaiting], ledger.MaxFirmOpenLegs+share+1)
+	c.expectOutcomes("last:waiting post:pending", c.signRows(newWaitingRow(1, 3, 1, "last")), c.signAs(1, "post", post))
 }
 
 func TestListOfInstructionsHasPagesForEachParty(t *testing.T) {

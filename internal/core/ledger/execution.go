@@ -33,6 +33,11 @@ type Execution struct {
 	costlyActionCounts map[types.FirmID]int
 	// cycleActionLegCount counts the legs of the cycles that actions have approved or cancelled.
 	cycleActionLegCount int
+	// scannedNeedCounts counts each firm's otherNeeds toward maxFirmScannedNeeds.
+	scannedNeedCounts map[types.FirmID]int
+	// openedLegCount counts the legs of the instructions that the block has opened, and firmOpenedLegCounts those of each firm.
+	openedLegCount      int
+	firmOpenedLegCounts map[types.FirmID]int
 }
 
 // executionBuffers is the memory that each committed execution passes to the next.

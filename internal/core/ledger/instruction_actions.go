@@ -151,6 +151,9 @@ func (e *actionExecution) openPost(post *Instruction) *Refusal {
 	if !e.instructions.hasRoom(post.Firm, len(post.Legs)) {
 		return newRefusal(types.StatusQueueFull, "the open instructions of firm %q would have over %d legs", e.getFirm().Name, MaxFirmOpenLegs)
 	}
+	if e.isBlockQueueFull(post.Firm) {
+		return newRefusal(types.StatusQueueFull, "this block has opened %d legs, and firm %q has used its share", e.openedLegCount, e.getFirm().Name)
+	}
 	e.openInstruction(post)
 	e.status = types.StatusPending
 	return nil

@@ -126,7 +126,7 @@ func (e *Execution) decideRows(unit *rowUnit, draft *Instruction, conditions row
 	if index := e.findUnreservableLeg(draft.Legs, nil); index >= 0 {
 		return types.StatusInsufficientFunds, index
 	}
-	if !e.instructions.hasRoom(draft.Firm, len(draft.Legs)) {
+	if !e.instructions.hasRoom(draft.Firm, len(draft.Legs)) || e.isBlockQueueFull(draft.Firm) {
 		return types.StatusQueueFull, -1
 	}
 	return types.StatusWaiting, -1
@@ -140,12 +140,11 @@ func (e *Execution) overtakesFundedInstruction() bool {
 			return false
 		}
 		account := &e.accounts.resolveAccount(debit.account).accountRecord
-		available := uint64(e.getAvailable(account))
-		sum := e.sumOtherNeeds(account.id, available).add(debit.need)
+		available, need := uint64(e.getAvailable(account)), debit.need
 		if account.mayHaveQueue {
-			sum = sum.add(e.instructions.sumNeeds(account, available))
+			need = need.add(e.instructions.sumNeeds(account, available))
 		}
-		return sum.clamp() > available
+		return e.exceedsOtherNeeds(account, need, available)
 	})
 }
 

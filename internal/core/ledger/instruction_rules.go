@@ -111,8 +111,19 @@ func (e *Execution) findUnreservableLeg(legs, released []Leg) int {
 	return -1
 }
 
+// isBlockQueueFull reports whether firm may open no further instruction in this block. A leg that waits costs several times the work that
+// it counts. So from types.Protocol5 on, a block that has opened MaxFirmOpenLegs leaves each firm only its share of blockLegBudget.
+func (e *Execution) isBlockQueueFull(firm types.FirmID) bool {
+	return e.view.Protocol >= types.Protocol5 && e.openedLegCount >= MaxFirmOpenLegs && e.firmOpenedLegCounts[firm]*len(e.directory.Firms) >= blockLegBudget
+}
+
 // openInstruction gives instruction its sequence number, and stores it.
 func (e *Execution) openInstruction(instruction *Instruction) {
+	if e.firmOpenedLegCounts == nil {
+		e.firmOpenedLegCounts = map[types.FirmID]int{}
+	}
+	e.openedLegCount += len(instruction.Legs)
+	e.firmOpenedLegCounts[instruction.Firm] += len(instruction.Legs)
 	instruction.sequence = e.editInstructions().takeSequence()
 	e.storeInstruction(instruction)
 }

@@ -2,6 +2,9 @@ package ledger
 
 import "github.com/zuvaro-exchange-union/zuvaro/types"
 
+// maxFirmScannedNeeds bounds the otherNeeds that the rows of one firm examine in a block, for which they count no work.
+const maxFirmScannedNeeds = MaxFirmOpenLegs
+
 // otherNeeds has what each queued instruction needs of the accounts other than the one at which it is queued.
 type otherNeeds struct {
 	// byAge has the account in the high half of a key, the sequence number in the low half, and the need as the value.
@@ -28,26 +31,29 @@ func (s *InstructionSet) updateOtherNeed(sequence uint64, account types.AccountI
 	}
 }
 
-// sumOtherNeeds returns the sum of the otherNeeds at account that are each at most maxNeed. It leaves out the instructions that are
-// short where they are queued, unless it would have to examine more than maxScannedNeeds.
-func (e *Execution) sumOtherNeeds(account types.AccountID, maxNeed uint64) (sum wideAmount) {
-	needs, count := &e.instructions.otherNeeds, 0
-	if needs.byAge.isEmpty() {
-		return sum
+// exceedsOtherNeeds reports whether the otherNeeds at account that are each at most available leave less than need. It leaves out the
+// instructions that are short where they are queued, unless it would have to examine more than maxScannedNeeds, or maxFirmScannedNeeds.
+func (e *Execution) exceedsOtherNeeds(account *accountRecord, need wideAmount, available uint64) bool {
+	needs, count, isExceeded := &e.instructions.otherNeeds, 0, need.clamp() > available
+	if isExceeded || needs.sums.sumNeeds(account.id, available).add(need).clamp() <= available {
+		return isExceeded
 	}
-	needs.byAge.root.visitEntries(indexKey{high: uint64(account)}, maxNeed, func(entry indexEntry) bool {
-		if entry.key.high != uint64(account) {
+	if e.scannedNeedCounts == nil {
+		e.scannedNeedCounts = map[types.FirmID]int{}
+	}
+	maxCount := min(maxScannedNeeds, maxFirmScannedNeeds-e.scannedNeedCounts[account.firm])
+	needs.byAge.root.visitEntries(indexKey{high: uint64(account.id)}, available, func(entry indexEntry) bool {
+		if isExceeded = entry.key.high == uint64(account.id); !isExceeded || count == maxCount {
 			return false
 		}
-		if count++; count > maxScannedNeeds {
-			sum = needs.sums.sumNeeds(account, maxNeed)
-			return false
-		}
+		count++
 		instruction := e.instructions.table.findInstruction(entry.key.low)
 		if instruction.queue.need <= uint64(e.getAvailable(e.accounts.peekAccount(instruction.getQueueAccount()))) {
-			sum = sum.add(wideAmount{0, entry.value})
+			need = need.add(wideAmount{0, entry.value})
 		}
-		return true
+		isExceeded = need.clamp() > available
+		return !isExceeded
 	})
-	return sum
+	e.scannedNeedCounts[account.firm] += count
+	return isExceeded
 }

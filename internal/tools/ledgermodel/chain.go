@@ -105,6 +105,8 @@ type Chain struct {
 	openByID     map[action.GroupID]*instruction
 	block        *Block
 	outcomeIndex int
+	// openedLegCounts has the legs that each firm has opened in block.
+	openedLegCounts map[types.FirmID]int
 }
 
 type account struct {
@@ -158,7 +160,7 @@ func (c *Chain) ReplayBlock(block *Block) (err error) {
 			panic(value)
 		}
 	}()
-	c.block, c.outcomeIndex = block, 0
+	c.block, c.outcomeIndex, c.openedLegCounts = block, 0, map[types.FirmID]int{}
 	c.requestDailyReviews()
 	for _, batch := range block.Batches {
 		c.replayBatch(batch)

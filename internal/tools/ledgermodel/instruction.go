@@ -224,6 +224,7 @@ func (c *Chain) indexInstruction(i *instruction) {
 
 func (c *Chain) openInstruction(i *instruction) {
 	c.open = append(c.open, i)
+	c.openedLegCounts[i.getOwner()] += len(i.legs)
 	c.indexInstruction(i)
 }
 

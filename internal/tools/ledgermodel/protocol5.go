@@ -129,3 +129,12 @@ func (r *closingReplay) returnToUnapproved(next *instruction) {
 		}
 	}
 }
+
+// hasUsedBlockShare reports whether the block has opened as many legs as one firm's queue holds, and firm its share of a quarter of that.
+func (c *Chain) hasUsedBlockShare(firm types.FirmID) bool {
+	legCount := 0
+	for _, count := range c.openedLegCounts {
+		legCount += count
+	}
+	return c.isProtocol5 && legCount >= maxOpenLegs && c.openedLegCounts[firm]*len(c.firms) >= maxOpenLegs/4
+}

@@ -151,6 +151,9 @@ func (c *Chain) checkRow(l leg) types.Status {
 }
 
 func (c *Chain) isQueueFull(next *instruction) bool {
+	if c.hasUsedBlockShare(next.getOwner()) {
+		return true
+	}
 	if len(c.open) < maxOpenLegs/types.MaxLegs-1 {
 		return false
 	}
