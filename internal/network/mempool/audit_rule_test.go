@@ -8,6 +8,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -146,4 +147,19 @@ func TestInvalidBundlesHideNoOmission(t *testing.T) {
 			cluster.expectReports(voterCount)
 		})
 	}
+}
+
+// A faulty root has relayed them, so one honest parent has sent both the invalid bundles and the valid one.
+func TestInvalidBundlesOfTheSameSourceHideNoOmission(t *testing.T) {
+	cluster := newAuditingCluster(t, 0)
+	var relayed []broadcast.Bundle
+	for index := range 40 {
+		relayed = append(relayed, newForgedBundle(1+index))
+	}
+	relayed = append(relayed, encodeBundles(newBundles(2, 0, 0, 1, 1)...)...)
+	for _, node := range cluster.nodes {
+		node.HandlePooledBundles(transport.PeerID{9}, noTree, relayed)
+	}
+	cluster.runInterval()
+	knownissue.ExpectFailure(t, "faulty-root-hides-censorship", cluster.checkOmissionReports())
 }
