@@ -13,6 +13,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Review of the fair schedule and the pace](schedule-review.md)
 - [Demoting proposers that waste their turns](demotion.md)
 - [Passing over censors after the commit](censorship.md)
+- [Leads in consensus and settlement that got no bug file](consensus-leads.md)
 - [From the cut to the confirm certificate, and paused proposers](critical-path.md)
 - [The fixed cost of a height](height-cost.md)
 - [Splitting the consensus machine](consensus-structure.md)

@@ -97,7 +97,7 @@ in the state before the block, the bundle fits and is owed, and no honest propos
 | False keys | Compare them at the commit | Ignoring parts with an index that no slice has: an unused slice index works as well. Waiting for each slice's data, which would make voters offer what a busy honest proposer has streamed |
 | An invalid candidate | Up to seven more steps, each with up to 8 candidates of every source | The firm's next oldest bundle: a source can queue thousands. Skipping muted sources: a faulty root can get an honest relay muted. One candidate of every source in the first step, which multiplies the checks of every overloaded pass |
 
-A pass gives up on a source after 8 invalid bundles. So a faulty root that puts more than that ahead of the victim's in every tree can still hide them, until the voters leave that root. That was not tested.
+A pass gives up on a source after 8 invalid bundles. So a faulty root that puts more than that ahead of the victim's in every tree can still hide them, until the voters leave that root. That is [open](bugs/faulty-root-hides-censorship.md).
 The number of firms is still read after the block. It only grows, so the voter's share is never above the proposer's.
 
 With the command of the first table, seeds 1 to 3 have the same p99 before and after: 1.95, 1.94 and 1.95 s. 3,500 simulator seeds pass.
