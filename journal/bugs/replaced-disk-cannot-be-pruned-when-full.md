@@ -12,5 +12,6 @@
 
 **A second cause.** The case then held in one run, and failed in another, where the log grew from 70 to 76 MiB. The copies of one file could exceed the reserve, by default 96 MiB against 64. The failed write ended the log, and with it all pruning.
 The reserve now also has the space to compact one file, up to an eighth of the disk. A file whose copies do not fit waits for a later prune step, and the others are removed meanwhile. That costs 97 MiB of disk. A restart forgets the waiting files, which then stay until their last height is pruned.
+One run on real processes, with a disk of 96 MiB and files of 8 MiB, recovered both with and without this change, so only the test shows the second cause.
 
 **Test.** `TestCompactedSegmentIsRemovedWithoutFurtherHeights` and `TestDiskWithoutSpaceForCopiesIsPruned`; `TestCrashAtEveryWriteOfACompactionKeepsRetainedHeights` covers the new writes.

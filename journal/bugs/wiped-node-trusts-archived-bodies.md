@@ -12,6 +12,7 @@
 | **Be ready after one retention, at least 100,000 heights; read the rest at the scrub's rate** | Chosen. The former disk verified each older segment when it pruned it, so its loss took no copy of those |
 
 - **Missed at first.** The verification ran only between the archiver's other work, so a writer with a lasting backlog never became ready. `TestRunbookReplaceEveryDiskUnderLoad` showed that. Both now get equal time.
+- **On real processes,** with SeaweedFS, two writers, a rotated key and a flipped bit in a segment of 19 MB: the wiped node was ready after 27 s, once a writer had repaired it. Before, it was ready after 4 s over the damage. One run each.
 - **Cost.** By arithmetic, a wipe reads about as many blocks again as it backfills before it is ready, and the rest of the archive once: 19 TB in 26 days for that year. Voting and payments do not wait.
 - **Limit.** If the former disk pruned nothing and the new one does, damage below the awaited heights shows only after the node is ready.
 - **Test.** `TestWipedNodeCountsASkippedSegmentOnlyAfterItHasVerifiedTheBodies`, `TestOldSkippedSegmentIsVerifiedAtThePaceOfTheScrub`, `TestRestoredNodeVerifiesTheHeightsThatItHasLeftInTheArchive`.

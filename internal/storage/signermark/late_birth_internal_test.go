@@ -16,8 +16,8 @@ import (
 // Release 0.5.0 replaces the file after an outage, commits the block that it had locked before, and marks nothing after the next height.
 func TestLegacyMarkAfterABlockFromBeforeAnOutageIsNoCopy(t *testing.T) {
 	blockTime := time.Unix(1_800_000_000, 0)
-	origin := Origin{BirthTime: blockTime.Add(time.Minute), modificationTime: blockTime.Add(61 * time.Second), lockBirthTime: blockTime.Add(-time.Hour)}
-	earlier := &consensus.VotingState{Position: consensus.Position{Height: 9}, ParentTime: types.NewTime(blockTime.Add(-time.Second))}
+	origin := Origin{BirthTime: blockTime.Add(time.Minute), modificationTime: blockTime.Add(61 * time.Second), lockTime: blockTime.Add(-time.Hour)}
+	earlier := &consensus.VotingState{Position: consensus.Position{Height: 9, Round: 1}, ParentTime: types.NewTime(blockTime.Add(-time.Second))}
 	if origin.isCopy(0, &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(blockTime)}, earlier) {
 		t.Error("the original file counts as a copy")
 	}
@@ -34,6 +34,7 @@ func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
 	waitForNextTimestamp()
 	file, _, err := Open(vfs.OS{}, path, chainID)
 	record := newRecord(5)
+	record.Position.Round = 1
 	record.ParentTime = types.NewTime(lockBirthTime.Add(time.Millisecond - maxLegacyBirthDelay))
 	chaintest.Must(0, errors.Join(err, file.Write(record)))
 	waitForNextTimestamp()
@@ -41,7 +42,7 @@ func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
 	chaintest.Must(0, errors.Join(file.Write(record), file.Close()))
 	for _, isRestored := range []bool{false, true} {
 		if isRestored {
-			chaintest.Must(0, errors.Join(os.Remove(dataLockPath), os.WriteFile(dataLockPath, nil, 0o600)))
+			chaintest.Must(0, os.WriteFile(dataLockPath, nil, 0o600))
 		}
 		file, _, err := Open(vfs.OS{}, path, chainID, dataLockPath)
 		if chaintest.Must(0, errors.Join(err, file.Close())); file.IsCopy() != isRestored {
@@ -53,11 +54,27 @@ func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
 // Release 0.5.0 overwrites the slots in place, and fdatasync does not store the modification time.
 func TestLegacyMarkThatHasLostItsModificationTimeIsNoCopy(t *testing.T) {
 	birthTime := time.Unix(1_800_000_000, 0)
-	origin := Origin{BirthTime: birthTime, modificationTime: birthTime, lockBirthTime: birthTime.Add(-time.Hour)}
-	for _, parentDelay := range []time.Duration{time.Minute, -time.Second, -time.Minute} {
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime, lockTime: birthTime.Add(-time.Hour)}
+	for _, parentDelay := range []time.Duration{time.Minute, -time.Second} {
 		mark := &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(birthTime.Add(parentDelay))}
 		if origin.isCopy(0, mark, &consensus.VotingState{Position: consensus.Position{Height: 9}}) {
 			t.Errorf("with a parent %v after its birth, the original file counts as a copy", parentDelay)
+		}
+	}
+}
+
+// rsync skips the lock files. It gives the mark a new file or, with --inplace, writes into the one of the last start.
+func TestLegacyMarkThatIsRestoredBesideItsOldLockFilesIsACopy(t *testing.T) {
+	blockTime := time.Unix(1_800_000_000, 0)
+	mark := &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(blockTime)}
+	for _, test := range []struct {
+		round    types.Round
+		lifetime time.Duration
+	}{{0, 0}, {0, time.Second}, {0, time.Hour}, {1, 0}, {1, time.Hour}} {
+		birthTime := blockTime.Add(time.Minute)
+		origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(test.lifetime), lockTime: blockTime.Add(-time.Hour)}
+		if !origin.isCopy(0, mark, &consensus.VotingState{Position: consensus.Position{Height: 9, Round: test.round}}) {
+			t.Errorf("%+v: the restored file counts as the original", test)
 		}
 	}
 }

@@ -22,8 +22,8 @@ type Origin struct {
 	// BirthTime is zero if the file system does not store it.
 	BirthTime, modificationTime time.Time
 	inode                       uint64
-	// lockBirthTime is the latest of the lock files of the mark and of the data directory, which no release replaces.
-	lockBirthTime time.Time
+	// lockTime is the latest birth or modification of the lock files of the mark and of the data directory. No release replaces or writes those.
+	lockTime time.Time
 }
 
 // ReadOrigin returns the origin of the file at path.
@@ -50,7 +50,7 @@ func (o Origin) getID() uint64 {
 
 // isCopy reports whether the file is not the one into which storedID was written with mark. earlier is the other slot, or nil.
 // Release 0.5.0 wrote 0. Its file is a copy if it was modified before its birth, got two heights at once, or was born after both were marked.
-// An original is born late too if it was replaced during a stall, and a power loss can undo its modification time. But a restore also gives a new lock file.
+// An original is born late too if it was replaced during a stall, and a power loss can undo its modification time.
 func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bool {
 	if storedID != 0 {
 		return storedID != o.getID() && storedID != o.inode // An older kernel reports no birth time.
@@ -59,12 +59,20 @@ func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bo
 	if o.BirthTime.IsZero() || earlier == nil {
 		return !o.BirthTime.IsZero() && lifetime < 0
 	}
-	isBornAfter := func(birthTime time.Time, delay time.Duration) bool {
-		return birthTime.Sub(mark.ParentTime.ToTime()) > delay
+	birthDelay, lockDelay := o.BirthTime.Sub(mark.ParentTime.ToTime()), o.lockTime.Sub(mark.ParentTime.ToTime())
+	isLate := mark.Position.Height > 1 && birthDelay > maxLegacyBirthDelay
+	switch {
+	case lifetime < 0 || (isLate && lockDelay > maxLegacyBirthDelay):
+		return true
+	case earlier.Position.Height == mark.Position.Height:
+		return false
+	case isLate:
+		// A restore over the existing files can leave the lock files alone. So this passes only what a restart leaves that has
+		// committed a block from before it: a lost round, and the next height soon after the birth.
+		return earlier.Position.Round == 0 || lifetime < minLegacyLifetime || lifetime > maxFileAge
+	default:
+		return lifetime < minLegacyLifetime && birthDelay > 0 && lockDelay > 0
 	}
-	isLate := mark.Position.Height > 1 && isBornAfter(o.BirthTime, maxLegacyBirthDelay) && isBornAfter(o.lockBirthTime, maxLegacyBirthDelay)
-	isWrittenAtOnce := earlier.Position.Height != mark.Position.Height && lifetime < minLegacyLifetime && isBornAfter(o.BirthTime, 0) && isBornAfter(o.lockBirthTime, 0)
-	return lifetime < 0 || isLate || isWrittenAtOnce
 }
 
 // CheckRecord returns why the signer record may be older than the validator's last signature, or nil. mark is the result of Open,

@@ -119,7 +119,7 @@ func TestMarkOfRelease050IsToldFromItsCopies(t *testing.T) {
 
 func TestSlowCopyOfAMarkOfRelease050IsBornAfterItsHeights(t *testing.T) {
 	mark, birthTime := newRecord(6), time.Now()
-	origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(time.Second), lockBirthTime: birthTime}
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(time.Second), lockTime: birthTime}
 	for _, earlier := range []types.Height{5, 6} {
 		for parentDelay, expected := range map[time.Duration]bool{time.Hour: false, -time.Second: false, -time.Minute: true} {
 			if mark.ParentTime = types.Time(birthTime.Add(parentDelay).UnixMilli()); origin.isCopy(0, &mark, new(newRecord(earlier))) != expected {
@@ -132,7 +132,7 @@ func TestSlowCopyOfAMarkOfRelease050IsBornAfterItsHeights(t *testing.T) {
 func TestMarkOfRelease050ThatWasReplacedDuringAStallIsTheOriginal(t *testing.T) {
 	mark, birthTime := newRecord(6), time.Now()
 	mark.ParentTime = types.Time(birthTime.Add(-time.Minute).UnixMilli())
-	origin := Origin{BirthTime: birthTime, modificationTime: birthTime, lockBirthTime: birthTime.Add(-time.Hour)}
+	origin := Origin{BirthTime: birthTime, modificationTime: birthTime, lockTime: birthTime.Add(-time.Hour)}
 	if origin.isCopy(0, &mark, &mark) {
 		t.Error("a file with one height beside an old lock file is a copy, expected the original")
 	}

@@ -100,9 +100,8 @@ func (f *File) readMark(lockPaths []string) (highest *consensus.VotingState, err
 	origin, err := ReadOrigin(f.fileSystem, f.path)
 	for _, path := range lockPaths {
 		lockOrigin, lockErr := ReadOrigin(f.fileSystem, path)
-		if err = errors.Join(err, lockErr); lockOrigin.BirthTime.After(origin.lockBirthTime) {
-			origin.lockBirthTime = lockOrigin.BirthTime
-		}
+		err = errors.Join(err, lockErr)
+		origin.lockTime = slices.MaxFunc([]time.Time{origin.lockTime, lockOrigin.BirthTime, lockOrigin.modificationTime}, time.Time.Compare)
 	}
 	f.isCopy = origin.isCopy(storedID, highest, earlier)
 	return highest, err
