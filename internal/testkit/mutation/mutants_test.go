@@ -73,6 +73,7 @@ var mutants = []mutant{
 	{"full queue drops the newest vote", evidenceService, []patch{{"internal/network/evidencenet/vote_buffers.go", "len(elements) / 2", "len(elements) - 1"}}},
 	{"evicted votes are never checked", evidenceRules, []patch{{"internal/core/evidence/detector.go", "evicted.IsEvicted = true", ""}}},
 	{"surplus statements are forgotten", evidenceService, []patch{{voteCheckerFile, "c.detector.KeepSurplus(observation)", ""}}},
+	{"votes above the tip wait for the catch-up", evidenceService, []patch{{"internal/network/evidencenet/resync.go", "ListUncertified(maxEarlyForwardCount)", "ListUncertified(0)"}}},
 	{"surplus statements use up the forwards", evidenceService, []patch{{"internal/network/evidencenet/forwarder.go", "isSurplus: isSurplus", "isSurplus: isSurplus && false"}}},
 	{"unexamined votes are not counted", evidenceService, []patch{{voteCheckerFile, "sender.discardedCount++", ""}}},
 	{"damage is cut as a torn tail", evidenceService, []patch{{"internal/storage/records/recovery.go", "mayBeTorn && !s.isProvenSynced(extent.Size)", "mayBeTorn"}}},
