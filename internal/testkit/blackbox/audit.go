@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -9,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -47,7 +48,7 @@ type StoredBlock struct {
 	Evidence [][]Offense
 }
 
-// AuditDisks reads the data directories and logs of the named validators, which must be stopped. It
+// AuditDisks reads the data directories, archives and logs of the named validators, which must be stopped. It
 // changes no file.
 func AuditDisks(cluster *devnet.Devnet, label string, names []string) (*Audit, error) {
 	audit := &Audit{ChainID: cluster.Genesis.GetChainID(), Label: label, StartTime: time.Now(), Disks: make([]Disk, len(names))}
@@ -77,7 +78,7 @@ func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) 
 	if err != nil {
 		return disk, err
 	}
-	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, anchor, cluster.Genesis.Validators); err != nil {
+	if disk.Blocks, err = readStoredBlocks(&home.Config, anchor, cluster.Genesis.Validators); err != nil {
 		return disk, err
 	}
 	if disk.Offenses, err = readOffenses(home.Directory); err != nil {
@@ -89,17 +90,25 @@ func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) 
 	return disk, err
 }
 
-// readStoredBlocks omits missing and damaged heights. An intact record that does not verify is an error.
-func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.Anchor, validators *types.ValidatorSet) (blocks []StoredBlock, err error) {
-	log, err := store.Open(fileSystem, dataDirectory, store.Options{})
+// readStoredBlocks reads the pruned heights from the node's archive. It omits missing and damaged heights. An intact record that
+// does not verify is an error.
+func readStoredBlocks(settings *config.Config, anchor *verify.Anchor, validators *types.ValidatorSet) (blocks []StoredBlock, err error) {
+	log, err := store.Open(readOnlyFS{}, settings.DataDirectory, store.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	for _, heights := range log.GetRanges() {
+	ranges := log.GetRanges()
+	if prunedHeight := log.GetPrunedHeight(); prunedHeight > 0 && settings.Archive.Location != "" {
+		if err := attachArchive(log, settings.Archive, anchor); err != nil {
+			return nil, err
+		}
+		ranges.AddRange(store.Range{First: 1, Last: prunedHeight})
+	}
+	for _, heights := range ranges {
 		for height := heights.First; height <= heights.Last; height++ {
-			committed, err := log.ReadCommitted(height)
-			if errors.Is(err, store.ErrNotFound) {
+			committed, err := log.GetFullHistory().ReadCommitted(height)
+			if errors.Is(err, store.ErrNotFound) || (height <= log.GetPrunedHeight() && errors.Is(err, store.ErrDamaged)) {
 				continue
 			}
 			if err != nil {
@@ -113,6 +122,20 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.An
 		}
 	}
 	return blocks, nil
+}
+
+func attachArchive(log *store.Store, settings archive.Settings, anchor *verify.Anchor) error {
+	bucket, err := archive.OpenBucket(settings)
+	if err != nil {
+		return err
+	}
+	proofs, err := log.GetEpochProofs()
+	if err != nil {
+		return err
+	}
+	lightClient := anchor.NewLightClient()
+	log.SetArchive(archive.NewReader(context.Background(), bucket, anchor.GetChainID(), lightClient))
+	return lightClient.RestoreEpochProofs(proofs)
 }
 
 func verifyStoredBlock(committed *store.Committed, anchor *verify.Anchor, validators *types.ValidatorSet) (stored StoredBlock, err error) {

@@ -2,13 +2,17 @@ package blackbox
 
 import (
 	"bytes"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
 func TestAuditSeesDamageAndRepairsNothing(t *testing.T) {
@@ -44,6 +48,34 @@ func TestAuditSeesDamageAndRepairsNothing(t *testing.T) {
 	}
 	if _, err := os.Stat(dataDirectory); err == nil {
 		t.Error("the audit created the data directory")
+	}
+}
+
+func TestAuditReadsPrunedHeightsFromTheArchive(t *testing.T) {
+	options := devnettest.NewInitOptions(t, 1)
+	options.Archive = devnet.ArchiveOptions{Location: t.TempDir(), RetainHeights: 12}
+	options.Parameters.BlockIntervalMs, options.Parameters.ReferenceWindow, options.Parameters.EpochLength = 50, 12, 12
+	options.Archive.ShortenEvidenceAge(&options.Parameters)
+	cluster := devnettest.Start(t, options)
+	names := cluster.ListNames("")
+	requireNoError(t, waitUntil(t.Context(), "an epoch is pruned", func() bool {
+		response, err := http.Get("http://" + cluster.Nodes[0].MetricsAddress + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return regexp.MustCompile(`\nzuvaro_pruned_height ([3-9]\d|\d{3,})\n`).Match(text)
+	}))
+	requireNoError(t, cluster.Kill(t.Context(), names...))
+	for _, hasArchive := range []bool{true, false} {
+		audit, err := AuditDisks(cluster, "stopped", names)
+		requireNoError(t, err)
+		blocks := audit.Disks[0].Blocks
+		if lastHeight := blocks[len(blocks)-1].Height; (int(lastHeight) == len(blocks)) != hasArchive {
+			t.Errorf("the audit has %d blocks up to height %d; the archive exists: %t", len(blocks), lastHeight, hasArchive)
+		}
+		requireNoError(t, os.RemoveAll(options.Archive.Location))
 	}
 }
 
