@@ -13,6 +13,6 @@ compares the file's statements as votes under the latest set, and says that it h
 
 **Cost.** Without the epoch proofs, the evidence names the signers but does not show that their heights are final. So the offense commits at once, and the fork alarm at first followed only when the chain reached the first forged cutoff.
 [The alarm no longer needs them](oversized-fork-proof-delays-alarm.md).
-If such commits are under a forged set, or are amnesia, the node refuses them, as it does after 8 forged handovers; `zuvaro verify` still gives their evidence. The command took 10.3 s instead of 21.2 s, mostly for its own check of the files (one run each, on a busy machine).
+Commits under a forged set and amnesia were [at first refused](padded-handover-hides-fork.md). The command took 10.3 s instead of 21.2 s, mostly for its own check of the files (one run each, on a busy machine).
 
 **Test.** `TestCommitsBehindManyEpochProofsAreComparedWithoutFollowingThem`, `TestCommitsBehindManyEpochProofsRaiseTheForkAlarm`, `TestOversizedEvidenceIsTrimmedOrRefused`.

@@ -27,6 +27,13 @@ type fileComparison struct {
 	branches []*submittedBranch
 	// submittedCount is the number of the first proofs, which the files hold by themselves. Those against the own chain follow.
 	submittedCount int
+	// followsAllProofs lifts maxUnknownProofs and maxUnknownSets.
+	followsAllProofs bool
+	// excessiveCount files were refused for those limits. They have excessiveStatements, and hasUnknownSet says that a file changes the set.
+	excessiveCount      int
+	excessiveStatements []types.SignedStatement
+	hasUnknownSet       bool
+	evidenceFileCount   int
 }
 
 // submittedBranch is a verified branch of a submission.
@@ -68,11 +75,46 @@ func (c *fileComparison) compareFiles(files [][]byte) {
 	for index, data := range files {
 		c.open.recordFileError(index+1, c.addFile(index+1, data))
 	}
+	c.compareExcessiveFiles(files)
+	c.open.votes = append(c.open.votes, c.excessiveStatements...)
 	for _, branch := range c.branches {
 		if branch.file != nil {
 			c.open.recordFileError(branch.fileNumber, c.compareProvenBlock(branch))
 		}
 	}
+}
+
+// compareExcessiveFiles follows the whole lists of files, unless their statements show the fork as votes. Only a quorum can
+// sign a long list, but it can take seconds, so one submission does this at a time and leaves the API a slot for the others.
+func (c *fileComparison) compareExcessiveFiles(files [][]byte) {
+	// A single proof can contradict only the own chain, which its prefix decides.
+	if c.excessiveCount == 0 || (len(files) == 1 && c.evidenceFileCount == 0) || c.hasConflictingVotes() || !c.longComparisonMutex.TryLock() {
+		return
+	}
+	defer c.longComparisonMutex.Unlock()
+	whole := &fileComparison{Service: c.Service, section: c.section, open: new(openSubmission), followsAllProofs: true}
+	for index, data := range files {
+		_ = whole.addFile(index+1, data) // The first pass has recorded an error for each file that can fail here.
+	}
+	if !slices.ContainsFunc(whole.open.proofs, func(proof *verifiedFile) bool { return proof.verdict.IsFork }) {
+		return
+	}
+	for _, proof := range whole.open.proofs {
+		c.addSubmittedProof(proof)
+	}
+	if c.open.result.UnexaminedCount -= c.excessiveCount; c.hasUnknownSet {
+		c.excessiveStatements = nil // Their bitmaps are of another set.
+	}
+}
+
+// hasConflictingVotes reports whether the statements of the excessive files name their signers under the latest set.
+func (c *fileComparison) hasConflictingVotes() bool {
+	return !c.hasUnknownSet && slices.ContainsFunc(c.excessiveStatements, func(first types.SignedStatement) bool {
+		return slices.ContainsFunc(c.excessiveStatements, func(second types.SignedStatement) bool {
+			conflict, _ := verify.ClassifyStatements(first.Statement, second.Statement)
+			return conflict.IsAttributable()
+		})
+	})
 }
 
 func (o *openSubmission) recordFileError(fileNumber int, err error) {
@@ -91,12 +133,14 @@ func (c *fileComparison) addFile(fileNumber int, data []byte) error {
 		if err != nil {
 			return err
 		}
+		c.evidenceFileCount++
 		return c.compareEvidenceFile(file)
 	}
 	file, err := decodeProvenBlock(data)
 	if err != nil {
 		return err
 	}
+	c.recordUnknownSets(file.EpochProofs)
 	if count := c.countFollowedProofs(file.EpochProofs); count < len(file.EpochProofs) {
 		return c.compareExcessiveProofs(file.Envelope, file.EpochProofs[:count], file.certificates...)
 	}
@@ -153,6 +197,7 @@ func decodeProvenBlock(data []byte) (*provenBlockFile, error) {
 
 func (c *fileComparison) compareEvidenceFile(file *verify.EvidenceFile) error {
 	sides := []*verify.EvidenceSide{&file.First, &file.Second}
+	c.recordUnknownSets(slices.Concat(file.First.EpochProofs, file.Second.EpochProofs))
 	for _, side := range sides {
 		if count := c.countFollowedProofs(side.EpochProofs); count < len(side.EpochProofs) {
 			return c.compareExcessiveProofs(file.Envelope, side.EpochProofs[:count], file.First.Statement.SignedStatement, file.Second.Statement.SignedStatement)
@@ -209,14 +254,22 @@ func (c *fileComparison) isUnknownProof(proof *types.EpochProof) bool {
 	return epoch >= types.Epoch(len(own)) || own[epoch].Header != proof.Header
 }
 
+func (c *fileComparison) recordUnknownSets(proofs []*types.EpochProof) {
+	c.hasUnknownSet = c.hasUnknownSet || slices.ContainsFunc(proofs, func(proof *types.EpochProof) bool { return changesSet(proof) && c.isUnknownProof(proof) })
+}
+
+func changesSet(proof *types.EpochProof) bool {
+	return proof.NextValidators != nil || proof.ValidatorChanges != nil
+}
+
 // countFollowedProofs returns the length of the longest prefix of proofs with at most maxUnknownSets unknown sets and maxUnknownProofs unknown proofs.
 func (c *fileComparison) countFollowedProofs(proofs []*types.EpochProof) int {
 	setCount, proofCount := 0, 0
 	for index, proof := range proofs {
-		if !c.isUnknownProof(proof) {
+		if c.followsAllProofs || !c.isUnknownProof(proof) {
 			continue
 		}
-		if proof.NextValidators != nil || proof.ValidatorChanges != nil {
+		if changesSet(proof) {
 			setCount++
 		}
 		if proofCount++; setCount > maxUnknownSets || proofCount > maxUnknownProofs {
@@ -233,7 +286,8 @@ func (c *fileComparison) compareExcessiveProofs(envelope verify.Envelope, prefix
 	if isFork, err := c.compareCutoffs(envelope, prefix); isFork || err != nil {
 		return err
 	}
-	c.open.votes = append(c.open.votes, statements...)
+	c.excessiveStatements = append(c.excessiveStatements, statements...)
+	c.excessiveCount++
 	return fmt.Errorf("%w: its tip is %d, and the file has more than %d later changes of the validator set, or %d later epoch proofs",
 		ErrNotCompared, c.section.GetView().GetHeight()-1, maxUnknownSets, maxUnknownProofs)
 }

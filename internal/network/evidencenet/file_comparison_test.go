@@ -243,3 +243,46 @@ func TestDeferredProofConvictsItsSignersAtTheHandoverThatItDenies(t *testing.T) 
 		t.Errorf("the deferred files %v remain", names)
 	}
 }
+
+func TestForkBehindManyEpochProofsIsProvenIfItsVotesShowNone(t *testing.T) {
+	for name, expected := range map[string]types.EvidenceClass{"amnesia": types.Amnesia, "handovers": types.Equivocation} {
+		for _, isEvidenceFile := range []bool{false, true} {
+			cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+			first, second := forgeCommitsBehindEpochProofs(cluster, 100)
+			if name == "amnesia" {
+				second.Commit = cluster.sign(second.Header.GetStatement(types.Precommit, 1), cluster.faulty...).GetCertificate()
+			} else {
+				cluster.addForgedHandovers(20, &first, &second)
+			}
+			files := [][]byte{first.Encode(), second.Encode()}
+			if evidence, _ := verify.CompareProofFiles(cluster.nodes[0].LightClient.GetAnchor(), files[0], files[1]); isEvidenceFile {
+				files = [][]byte{evidence.Encode()}
+			}
+			result, err := cluster.submit(0, evidencenet.Submission{ProofFiles: files})
+			if err != nil || len(result.Cases) == 0 || result.UnexaminedCount > 0 || result.Cases[0].Verdict.Class != expected.String() ||
+				cluster.nodes[0].Evidence.GetStatus().ForkCount == 0 {
+				t.Errorf("%s in %d files: got %d cases and error %v, expected %s and the fork alarm", name, len(files), len(result.Cases), err, expected)
+			}
+		}
+	}
+}
+
+// addForgedHandovers makes the last count epoch proofs, which files share, change the set. Each new set lacks validator 0.
+func (c *testCluster) addForgedHandovers(count int, files ...*verify.ProofFile) {
+	current, proofs := c.chain.Genesis.Validators, files[0].EpochProofs
+	certify := func(header *types.Header) types.Certificate {
+		header.Context.ValidatorsHash = current.GetHash()
+		return c.chain.SignStatement(header.GetStatement(types.Precommit, 0), current, 1, 2, 3).GetCertificate()
+	}
+	for index, proof := range proofs[len(proofs)-count:] {
+		members := slices.Clone(c.chain.Genesis.Validators.GetValidators()[1:])
+		members[0].Power += types.Power(index)
+		proof.NextValidators = modelchain.Must(types.NewValidatorSet(members))
+		proof.Header.Context.NextValidatorsHash = proof.NextValidators.GetHash()
+		proof.Commit = certify(&proof.Header)
+		current = proof.NextValidators
+	}
+	for _, file := range files {
+		file.Commit = certify(&file.Header)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,9 @@ type Service struct {
 	// round is the one that consensus last entered, at roundHeight. The mutex guards both.
 	roundHeight types.Height
 	round       types.Round
+
+	// longComparisonMutex is held by compareExcessiveFiles.
+	longComparisonMutex sync.Mutex
 
 	// The remaining fields belong to the loop.
 	detector     *evidence.Detector
