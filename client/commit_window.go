@@ -17,6 +17,9 @@ const (
 	windowClaimLifetime = 2 * time.Second
 	// loadMemory is how long a full window or a late receipt shows that the chain has a queue of the firm's batches.
 	loadMemory = 10 * time.Second
+	// A firm that has sent at least minCreditWork when the chain stalls may add that much. Its credit lasts until creditLifetime after the stall.
+	minCreditWork  = 1 << 10
+	creditLifetime = 20 * time.Second
 )
 
 // commitWindow bounds the work of one firm's rows between their reference check and their results, by the windows that the
@@ -29,6 +32,9 @@ type commitWindow struct {
 	claims   map[*node]windowClaim
 	limit    types.Work
 	progress receiptProgress
+	// credit, unless it is 0, bounds limit until creditEndTime.
+	credit        types.Work
+	creditEndTime time.Time
 }
 
 type windowClaim struct {
@@ -82,7 +88,33 @@ func (w *commitWindow) isFarBelowOtherClaims(work types.Work) bool {
 func (w *commitWindow) getLimit() int64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.credit > 0 && time.Now().Before(w.creditEndTime) {
+		return int64(min(w.limit, w.credit))
+	}
 	return int64(w.limit)
+}
+
+// recordChainStall keeps the backlog of a stall in the client. Nodes of release 0.5.0 would admit all of it, and fill their uplinks with it.
+// See journal/bugs/backlog-floods-nodes-of-previous-release.md.
+func (w *commitWindow) recordChainStall() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !time.Now().Before(w.creditEndTime) {
+		w.credit = 0
+		if sentWork := types.Work(w.sentWork.Load()); sentWork >= minCreditWork {
+			w.credit = sentWork + minCreditWork
+		}
+	}
+	w.creditEndTime = time.Now().Add(creditLifetime)
+}
+
+// addCredit follows the timely receipt of work, so the credit can double in each round trip of a batch.
+func (w *commitWindow) addCredit(work int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.credit > 0 {
+		w.credit += types.Work(work)
+	}
 }
 
 // selectFittingBatches returns the first of due that the window can take.

@@ -349,6 +349,9 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 	entryAttempt := cmp.Or(a.watched, a)
 	entryAttempt.node.receiptHeight.Store(uint64(header.Context.Height))
 	d.stalls.recordReceipts(entryAttempt, &d.queue.commits, d.signingTime)
+	if time.Since(entryAttempt.sendTime) < d.stalls.getReceiptTimeout() {
+		d.queue.commits.addCredit(batch.work)
+	}
 	if d.kind != backlogJob {
 		d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	}

@@ -60,12 +60,20 @@ func (c *Client) monitorNodes() {
 				c.tasks.Go(func() { _ = c.compareLatestBlock(c.lifetime, witness) }) // A fork stops the client; other errors prove nothing.
 			}
 		case <-probeTicker.C:
-			c.stalls.observeChain(c.chain.getHeight(), c.pendingRowCount.Load() > 0)
+			c.detectChainStall()
 			uploadDelay, isLinkFull := c.pool.uplink.getProbeDelay()
 			if tickCount++; c.pendingRowCount.Load() > 0 {
 				c.startProbes(probes, answers, tickCount, uploadDelay, isLinkFull)
 				c.witnesses.renewSurvey()
 			}
+		}
+	}
+}
+
+func (c *Client) detectChainStall() {
+	if c.stalls.observeChain(c.chain.getHeight(), c.pendingRowCount.Load() > 0); c.stalls.isStalled.Load() {
+		for _, f := range c.firms {
+			f.queue.commits.recordChainStall()
 		}
 	}
 }

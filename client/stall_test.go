@@ -221,6 +221,34 @@ func TestOverloadedFirmReturnsToItsOwnNodesIfAnotherFirmsNodeIsLateToo(t *testin
 	}
 }
 
+func TestBacklogOfAStallWaitsInTheClientWhateverTheNodesClaim(t *testing.T) {
+	const claim, claimedLimit = 160_000, 200_000
+	for sentWork, expectedLimit := range map[int64]int64{100: claimedLimit, 10_000: 10_000 + minCreditWork} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newLagFixture()
+			window := &f.queue.commits
+			expectLimit := func(phase string, expected int64) {
+				if limit := window.getLimit(); limit != expected {
+					t.Errorf("%s, a firm that had sent %d has the limit %d, expected %d", phase, sentWork, limit, expected)
+				}
+			}
+			f.firms = map[string]*firm{"own": f.firm}
+			f.pendingRowCount.Store(1)
+			window.recordClaim(f.own, claim)
+			window.sentWork.Store(sentWork)
+			for range 40 {
+				f.detectChainStall()
+				time.Sleep(time.Second)
+			}
+			expectLimit("in the stall", expectedLimit)
+			window.addCredit(5000)
+			expectLimit("after a receipt", min(expectedLimit+5000, claimedLimit))
+			time.Sleep(creditLifetime)
+			expectLimit("long after the stall", claimedLimit)
+		})
+	}
+}
+
 func TestStallOfTheChainIsNoOmissionOfTheEntryNode(t *testing.T) {
 	const stallDuration = 20 * time.Second
 	// The backlog's first block has a later batch, and each further one has the receipts of the firm, if hasReceipts.
