@@ -17,7 +17,7 @@ import (
 
 // FindFirstUses submits nothing. For each of transfers it returns the verified first result of the firm's use of that reference, or else
 // of a lookalike for the same accounts and amount. That is the zero Result if there is none, and StatusUnknown if no node proved it.
-// In a transfer without an asset, the CreditFirm of its options stands for any credit account of a row that named no other firm.
+// In a transfer without an asset, the CreditFirm of its options stands for any account of that firm, and a failed lookalike does not count.
 func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]Result, error) {
 	rows, err := c.locateTransfers(ctx, firmName, transfers)
 	if err != nil || len(rows) == 0 {

@@ -9,6 +9,8 @@ type PredecessorPayment struct {
 	Reference string
 	// HasSameTerms says that the row had the accounts and the amount of the query. Otherwise they differ in an unknown way.
 	HasSameTerms bool
+	// HasSamePayee says that it had the debit account and the amount, and credited some account of the query's CreditFirm.
+	HasSamePayee bool
 }
 
 // HasPredecessorUses reports whether the client has a reference file of the firm.
@@ -30,15 +32,20 @@ func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfe
 		if use.Status != types.StatusSettled {
 			return nil
 		}
-		return &PredecessorPayment{use.Position, transfer.Reference, true}
+		return &PredecessorPayment{Position: use.Position, Reference: transfer.Reference, HasSameTerms: true}
 	}
-	if acceptsOtherTerms {
-		if spelling, use := file.FindSettledSpelling(transfer.Reference); spelling != "" {
-			return &PredecessorPayment{use.Position, spelling, false}
-		}
-		if use, isFound := file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()}); isFound {
-			return &PredecessorPayment{use.Position, "", false}
-		}
+	if !acceptsOtherTerms {
+		return nil
 	}
-	return nil
+	spelling, use := file.FindSettledSpelling(transfer.Reference)
+	if payeeUse, isFound := file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()}); isFound {
+		if use != payeeUse {
+			spelling = ""
+		}
+		return &PredecessorPayment{Position: payeeUse.Position, Reference: spelling, HasSamePayee: true}
+	}
+	if spelling == "" {
+		return nil
+	}
+	return &PredecessorPayment{Position: use.Position, Reference: spelling}
 }

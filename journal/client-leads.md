@@ -12,7 +12,7 @@ Model testers of release 0.5.0 left these leads, and the release's documents the
 | `founding lookalikes --allow-missing` lets a predecessor's rows pay again | The flag says that their blocks are lost. [What is still on disk](bugs/allow-missing-drops-lookalike-files.md) is kept |
 | A copied version 1 batch reads as a repeat | It has no nonce, so the copy has the original's bytes, and another call did submit them first. The rows execute once. Refusing version 1 would stop the programs that send it; version 2 has the nonce |
 | A file that is cut between ungrouped rows is accepted | It has the bytes of a shorter file, changes no payment, and a rerun of the whole pays the rest. Required totals would refuse every file that pays today |
-| Changed references are not looked up by the gateway's JSON and the SDK | Programs send them, and no desk or spreadsheet. The commands look them up for rows, posts, trades, affirmations, cycles and returns |
+| Changed references are not looked up by the gateway's JSON and the SDK | Programs send them, and no desk or spreadsheet. The commands look them up for rows, posts, trades, cycles and returns |
 | 100,000 references of five words take 6.5 to 7.8 s instead of about 3 | [The cost of the lookup](bugs/long-references-slow-payment-files.md), which is linear. A query without terms for each distinct text would save only the runs of words that rows share |
 | A payment that never arrived cannot be made final | A resend with a past `XpryDtTm` does that (`TestGatewayRefusesAShortQueueTimeAndHonoursAPastExpiry`). The page now says so |
 | HTTP 204 of the notifications does not mean "caught up" | It is documented as a page without entries, and none is lost. A mark for the tip is a feature; a statement has a whole period |

@@ -53,7 +53,7 @@ A rerun resolved defaults, BICs and agents first, and repaired some conflicts af
 and the SDK's ordinary comparison does the rest, also for groups.
 
 A lookalike under a changed default needs a lookup without the credit account. Listing the payee's accounts is not permitted, and would be unbounded. A query without any terms
-needs several answers. So `CheckReferences` takes *payee terms*: a hash of the debit account and the amount, beside the payee's firm, in a range that no other terms have. An earlier row that named no firm matches any, and the client compares the owners.
+needs several answers. So `CheckReferences` takes *payee terms*: a hash of the debit account and the amount, beside the payee's firm, in a range that no other terms have. The node compares that firm with the owner of each lookalike's credit account, and the client does so again.
 The tables already find every lookalike by its fingerprint, and read the outcome to confirm it, so no stored format changes. The reference window has no such key, so the node waits for its index.
 A node of 0.5.0 answers such a query for the identical reference only, so [its "unused" does not count](bugs/old-node-ignores-payee-terms.md). The reference file of a predecessor chain has no such key either.
 

@@ -49,16 +49,22 @@ func (t *Transfer) hashTerms(credit AccountID) uint64 {
 const payeeShift, payeeMask = 3, 0xffff << 3
 
 // GetPayeeTerms is GetTerms for the credit account 0, with 4 in bits 0 to 2 and the number of CreditFirm in bits 3 to 18, or 0 without
-// a CreditFirm. Execution never compares them. They find a lookalike whichever account it credited, unless it named another firm.
+// a CreditFirm. Execution never compares them. They find a lookalike whichever account of that firm it credited.
 func (t *Transfer) GetPayeeTerms() uint64 {
 	payee := t.Options.GetFields().CreditFirm
 	if payee == nil {
 		return 0
 	}
-	return t.getUnnamedPayeeTerms() | uint64(*payee)<<payeeShift
+	return t.GetTermsForPayee(*payee)
 }
 
-func (t *Transfer) getUnnamedPayeeTerms() uint64 { return t.hashTerms(0)&^(payeeMask|7) | 4 }
+// GetTermsForPayee is GetPayeeTerms with payee in place of CreditFirm.
+func (t *Transfer) GetTermsForPayee(payee FirmID) uint64 {
+	return t.hashTerms(0)&^(payeeMask|7) | uint64(payee)<<payeeShift | 4
+}
+
+// GetPayee returns the firm of payee terms.
+func (q ReferenceQuery) GetPayee() FirmID { return FirmID(q.Terms & payeeMask >> payeeShift) }
 
 // HasPayeeTerms reports whether Terms is a result of GetPayeeTerms.
 func (q ReferenceQuery) HasPayeeTerms() bool { return q.Terms&6 == 4 }
@@ -96,11 +102,12 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 	return outcome.Status.UsesReference() && q.MatchesRow(outcome)
 }
 
-// MatchesRow is IsDuplicateOf for the reference and the transfer of row, whatever its status. q may have payee terms.
+// MatchesRow is IsDuplicateOf for the reference and the transfer of row, whatever its status. No row shows the owner of its credit account,
+// so one without a CreditFirm matches the payee terms of any firm.
 func (q ReferenceQuery) MatchesRow(row *Outcome) bool {
 	used := row.GetReferenceQuery()
 	if q.HasPayeeTerms() {
-		used.Terms = cmp.Or(row.Transfer.GetPayeeTerms(), row.Transfer.getUnnamedPayeeTerms()|q.Terms&payeeMask)
+		used.Terms = cmp.Or(row.Transfer.GetPayeeTerms(), row.Transfer.GetTermsForPayee(q.GetPayee()))
 	}
 	return q.IsDuplicateOf(used)
 }

@@ -75,12 +75,10 @@ func (r *entryRuns) addUse(query types.ReferenceQuery, use Use) {
 // Add adds one use.
 func (b *Builder) Add(query types.ReferenceQuery, use Use) { b.entries.addUse(query, use) }
 
-// AddPayeeKeys follows Add for the use of transfer. If that has settled and names its payee, its payee terms then find it too.
-func (b *Builder) AddPayeeKeys(transfer *types.Transfer, use Use) {
-	if terms := transfer.GetPayeeTerms(); terms != 0 && use.Status == types.StatusSettled {
-		for _, key := range listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: terms}) {
-			b.entries.unsorted = append(b.entries.unsorted, newEntry(key, use))
-		}
+// AddPayeeKeys follows Add for the use of transfer, whose credit account belongs to payee. Its payee terms then find it too.
+func (b *Builder) AddPayeeKeys(transfer *types.Transfer, payee types.FirmID, use Use) {
+	for _, key := range listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetTermsForPayee(payee)}) {
+		b.entries.unsorted = append(b.entries.unsorted, newEntry(key, use))
 	}
 }
 

@@ -91,6 +91,8 @@ func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.R
 		}
 		if isUsed && outcome.Status == types.StatusPending && query.Terms != types.ActionTerms {
 			isUsed, err = t.hasPendingRow(ctx, probable.Position, query)
+		} else if isUsed {
+			isUsed = t.mayPayPayee(query, outcome) && (!query.HasPayeeTerms() || outcome.Status.IsAccepted() || outcome.Status.IsInterim())
 		}
 		if err != nil || index == maxCandidates {
 			return Use{Position: probable.Position, IsUnconfirmed: true}
@@ -100,6 +102,16 @@ func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.R
 		}
 	}
 	return lookalike
+}
+
+// mayPayPayee is false if query has payee terms, and row credits no account of that firm. A lookup has one answer, so such a
+// row would hide the payment, and so would one that has failed.
+func (t *Tables) mayPayPayee(query types.ReferenceQuery, row *types.Outcome) bool {
+	if !query.HasPayeeTerms() {
+		return true
+	}
+	account, isFound := t.config.State.GetAccount(row.Transfer.Credit)
+	return isFound && account.Firm == query.GetPayee()
 }
 
 // hasPendingRow reports whether the post at position has a row with the terms of query, which its outcome does not show.
@@ -121,7 +133,7 @@ func (t *Tables) hasPendingRow(ctx context.Context, position types.Position, que
 			return false, result.err
 		}
 		for index, row := range result.block.Results.GetPendingRows() {
-			if index == int(position.Index) && query.MatchesRow(row) {
+			if index == int(position.Index) && query.MatchesRow(row) && t.mayPayPayee(query, row) {
 				return true, nil
 			}
 		}

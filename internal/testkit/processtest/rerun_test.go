@@ -7,11 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -94,14 +90,14 @@ func TestChangedReferenceOfAPostIsRefused(t *testing.T) {
 	}
 	expectText(t, postTrade(2, "firm01", "firm00", "B-1 sent", "T-9", ""), `has made of "B-1"`)
 	postTrade(0, "firm00", "firm01", "S-1", "3-15", "")
-	// A counterparty with an earlier release can allege the changed id.
-	sdk := chaintest.Must(client.New(chaintest.Must(client.LoadConfig(c.writeFirmConfig("firm00", c.getGenesisPath(), c.Nodes))), client.Options{}))
-	defer sdk.Close()
-	chaintest.Must(sdk.ExecuteAction(t.Context(), "firm00", "OLD", &action.PostInstruction{
-		Rows:     []action.GroupRow{{Debit: 101, Credit: 201, Amount: 1000, Asset: chaintest.Must(types.NewAsset("USD", 2))}},
-		Deadline: types.Time(time.Now().Add(time.Hour).UnixMilli()), TradeID: "3-15 again", Counterparty: 1,
-	}))
-	expectText(t, c.runOnline(2, "trade affirm %s --counterparty firm00 --firm firm01 --dry-run", "3-15 again"), `has made of "3-15"`)
+	// The poster answers for its trade id, and the other firm affirms reviewed terms.
+	for index, tradeID := range []string{"'16-Mar", "16-Mar roll"} {
+		text := fmt.Sprintf("reference,trade_id,counterparty,debit_account,credit_account,amount,asset\nA-1,'16-Mar,firm01,101,202,10,USD\n%s\n",
+			strings.Repeat("A-2,16-Mar roll,firm01,101,202,10,USD\n", index))
+		c.runOnline(3, "trade post %s --deadline 2099-01-01T00:00Z --firm firm00", writeTemporaryFile(t, "trades.csv", text))
+		id := findText(t, `(?s)trade "`+strings.TrimPrefix(tradeID, "'")+`".*?id (\w+)`, c.runOnline(0, "trade alleged --firm firm01"))
+		c.runOnline(0, "trade affirm %s --counterparty firm00 --firm firm01 --follow", strings.TrimPrefix(tradeID, "'")+"="+id)
+	}
 	postTrade(3, "firm00", "firm01", "S-2", "3-16", "")
 	expectBalance(t, c.Directory, "201", "1000020.00")
 
@@ -152,12 +148,14 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 	c := startConsortium(t)
 	c.stopNodes("v003") // Every acknowledgement now needs both founders.
 	c.runOnline(0, "account set-default 201 --firm firm01")
-	c.submitRows(0, "", "101,301,1,USD,INV-1", "101,301,2,USD,12345", "101,default,3,USD,000777,firm01", "101,default,4,USD,Müller-7,firm01")
+	c.submitRows(0, "", "101,301,1,USD,INV-1", "101,301,2,USD,12345", "101,default,3,USD,000777,firm01", "101,default,4,USD,Müller-7,firm01", "101,201,6,USD,Büro-2")
 	writeTrade := func(names string) string {
 		return writeTemporaryFile(t, "trade.csv", "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n"+names+",102,201,5,USD\n\n")
 	}
-	c.runOnline(3, "trade post %s --firm firm00 --deadline 1h", writeTrade("SELL,FX-7,firm01"))
-	c.runOnline(0, "trade post %s --firm firm01 --deadline 1h", writeTrade("BUY,FX-7,firm00"))
+	for index, tradeID := range []string{"FX-7", "FX-7-B"} {
+		c.runOnline(3, "trade post %s --firm firm00 --deadline 1h", writeTrade(fmt.Sprint("SELL", index, ",", tradeID, ",firm01")))
+		c.runOnline(0, "trade post %s --firm firm01 --deadline 1h", writeTrade(fmt.Sprint("BUY", index, ",", tradeID, ",firm00")))
+	}
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	height := c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
@@ -173,10 +171,11 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 		expectText(t, submitRows(2, row), fmt.Sprintf("has made of %q", original), "of an earlier chain")
 	}
 	expectText(t, submitRows(2, "101,default,4,USD,MULLER-7,firm01"), "a lookalike of MULLER-7", "of an earlier chain")
+	expectText(t, submitRows(2, "101,default,6,USD,PAID Buro-2,firm01"), "of an earlier chain")
 	expectText(t, runCommand(t, 2, "trade post %s --deadline 1h --config %s", writeTrade("AGAIN,FX-7 done,firm01"), configPath), `has made of "FX-7"`, "of an earlier chain")
-	runCommand(t, 3, "trade post %s --deadline 1h --config %s", writeTrade("NEXT,FX-8,firm01"), configPath)
+	runCommand(t, 3, "trade post %s --deadline 1h --config %s", writeTrade("NEXT,FX-7-C,firm01"), configPath)
 	submitRows(0, "101,301,10,USD,PAID INV-1\n101,301,2,USD,12346\n101,default,3,USD,778,firm01\n101,202,20,USD,777")
-	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999955.00")
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999949.00")
 }
 
 func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
@@ -187,6 +186,8 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	c.runOnline(0, "account open 310=USD --firm firm02")
 	c.runOnline(0, "account set-default 310 --firm firm02")
 	rows := []string{"101,default,1,USD,000123,firm01", "101,default,2,USD,G-1,firm01,g", "101,401,3,USD,G-2,,g", "101,default,4,USD,P-1,firm02"}
+	// These lookalikes come first, and must hide no payment to firm01.
+	c.submitRows(1, "", "101,401,1,USD,0123", "101,999,1,USD,00123", "101,203,1,USD,123.0")
 	c.submitRows(0, "", rows...)
 	c.submitRows(0, "", "310,301,4,USD,SWEEP-1", "101,201,7,USD,INV-333", "101,201,5,USD,000456", "101,401,6,USD,000789")
 	c.runOnline(0, "instruction post 101:201:11:USD --reference POST-9 --deadline 1h --firm firm00")

@@ -57,3 +57,19 @@ func TestSuccessorReportsOnlyWhatItKnowsOfItsPredecessor(t *testing.T) {
 	g.expectAnswer("/v1/payments?reference="+failedUETR, "", "200 OK", `"status":"insufficient_funds"`)
 	g.expectAnswer("/v1/receipt?reference="+gatewaySampleUETR, "", "404 Not", "earlier chain")
 }
+
+func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
+	c, sample := startMessageChain(t)
+	c.stopNodes("v003")
+	c.runOnline(0, "transfer submit %s", gatewaySamplePath)
+	c.runOnline(0, "account set-default 202 --firm firm01")
+	height := c.getHeight()
+	c.stopNodes("v000", "v001", "v002")
+	genesisPath, _ := c.foundSuccessor("--height " + height)
+	g := startConfiguredGateway(t, "--config", c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2]))
+	const terms = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt><InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>`
+	for _, message := range []string{sample, formatStatusRequest(formatOriginal(gatewaySampleUETR, terms))} {
+		g.expectAnswer(gatewayMessagesPath, message, "<TxSts>ACCC<")
+		g.expectAnswer(gatewayMessagesPath, strings.ReplaceAll(message, "BBBBUS33", "CCCCDEFF"), "<TxSts>PDNG<")
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -123,14 +122,9 @@ func (a *tradeAffirmation) affirmTrades(tradeIDs []string, reviewedIDs []action.
 				return newUsageError(fmt.Errorf("nothing was sent: %w", err))
 			}
 			printInstruction(a.command.OutOrStdout(), trade)
-			// A new reference is safe, because the trade id is what settles only once.
-			requests = append(requests, client.ActionRequest{Reference: "affirm-" + rand.Text(), Action: trade.NewAffirmation()})
+			// A new reference is safe, because the trade id is what settles only once. The counterparty has chosen that id.
+			requests = append(requests, client.ActionRequest{Reference: "affirm-" + rand.Text(), Action: trade.NewAffirmation(), IsReferenceOriginal: true})
 		}
-	}
-	if refusals, err := payment.CheckOriginalPosts(ctx, c, a.firm, requests); err != nil {
-		return newNotSubmittedError(err)
-	} else if len(refusals) > 0 {
-		return newUsageError(fmt.Errorf("nothing was sent: %w", refusals[slices.Min(slices.Collect(maps.Keys(refusals)))]))
 	}
 	if a.isDryRun {
 		fmt.Fprintf(a.command.OutOrStdout(), "Trades to affirm: %d. Nothing was sent.\n", len(requests))

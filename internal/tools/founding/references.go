@@ -19,7 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxUnspilledUseCount bounds the memory of the export's references at about 250 MB.
+// maxUnspilledUseCount bounds the memory of the export's references at about 350 MB.
 const maxUnspilledUseCount = 2 << 20
 
 // WriteReferenceFiles writes to outputDirectory the file of each firm that used a reference up to the height of
@@ -62,6 +62,8 @@ type firmReference struct {
 type referenceCollector struct {
 	// builders is indexed by types.FirmID.
 	builders []*referencefile.Builder
+	// owners has the firm of each account, open or closed.
+	owners map[types.AccountID]types.FirmID
 	// isSkipped selects the references that are not collected.
 	isSkipped func(firm types.FirmID, reference string) bool
 	// groupStates holds the state of each group that has neither settled nor been withdrawn.
@@ -84,6 +86,10 @@ func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 	c := &referenceCollector{builders: make([]*referencefile.Builder, len(firms)), groupStates: map[firmReference]ledger.GroupState{}}
 	c.instructions, c.waitingRows, c.expiredRows = snapshot.GetInstructions(), map[firmReference]struct{}{}, map[firmReference][]expiredRow{}
 	c.isSkipped = func(types.FirmID, string) bool { return false }
+	c.owners = map[types.AccountID]types.FirmID{}
+	for _, account := range snapshot.GetAccounts() {
+		c.owners[account.ID] = account.Firm
+	}
 	for _, firm := range firms {
 		c.builders[firm.ID] = new(referencefile.Builder)
 		for _, group := range firm.Groups {
@@ -175,7 +181,9 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 		if status, isExported := c.getExportedStatus(outcome); isExported {
 			use := newUse(index, status)
 			c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), use)
-			c.builders[outcome.Firm].AddPayeeKeys(&outcome.Transfer, use)
+			if status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
+				c.builders[outcome.Firm].AddPayeeKeys(&outcome.Transfer, c.owners[outcome.Transfer.Credit], use)
+			}
 		}
 	}
 	for index, row := range results.GetPendingRows() {

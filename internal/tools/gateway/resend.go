@@ -33,7 +33,7 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	results := g.settleTransactions(ctx, transactions, transfers)
 	g.resolveConflicts(ctx, transactions, transfers, results)
 	for index := range results {
-		results[index] = iso20022.CheckReturnIdentity(&transfers[index], results[index])
+		results[index] = iso20022.CheckReturnIdentity(&transfers[index], iso20022.ResolveEarlierConflict(ctx, g.Client, g.Firm, &transfers[index], results[index]))
 	}
 	directory := &g.directory.latest.Load().Directory                     // prepareTransfers has fetched it.
 	_ = g.recorder.WriteConflictRecords(ctx, message, directory, results) // Each result has its own error.

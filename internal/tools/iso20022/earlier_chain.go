@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"context"
 	"errors"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -35,4 +36,20 @@ func (t *Transaction) convertEarlierStatus(status types.Status) (code, reason, d
 func mayHaveSettledEarlier(result *client.Result) bool {
 	use, isFound := errors.AsType[*referencefile.TermsError](result.Err)
 	return isFound && use.Status == types.StatusSettled
+}
+
+// HasSettledEarlier reports whether the firm's transfer has settled on a predecessor of the chain, to any account of its CreditFirm.
+func HasSettledEarlier(c *client.Client, firm string, transfer *types.Transfer) bool {
+	earlier := c.FindPredecessorPayment(firm, transfer, true)
+	return earlier != nil && (earlier.HasSameTerms || earlier.HasSamePayee)
+}
+
+// ResolveEarlierConflict returns result, unless that refuses transfer only because it credited another account of its payee on a predecessor.
+func ResolveEarlierConflict(ctx context.Context, c *client.Client, firm string, transfer *types.Transfer, result client.Result) client.Result {
+	if mayHaveSettledEarlier(&result) && HasSettledEarlier(c, firm, transfer) {
+		if _, err := c.GetTransfer(ctx, firm, transfer.Reference); errors.Is(err, client.ErrReferenceUsed) {
+			result.Err = err
+		}
+	}
+	return result
 }

@@ -24,8 +24,8 @@ func (r *Recorder) FindPayments(ctx context.Context, m *Message, firm string, di
 	for index := range payments {
 		t, payment := &m.Transactions[index], &payments[index]
 		if status, isEarlier := FindEarlierStatus(payment); isEarlier && status == types.StatusSettled && !r.isEarlierPayment(t, firm, directory) {
-			*payment = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w: the UETR has settled on an earlier chain, and the request does not state "+
-				"the amount and the InstdAgt of that payment; state both, or send the payment again", errUncertainIdentity)}
+			*payment = client.Result{Status: client.StatusRefused, Err: fmt.Errorf("%w: the UETR has settled on an earlier chain, and is not known to have paid "+
+				"the amount and the InstdAgt of the request; state both, or ask that chain", errUncertainIdentity)}
 		} else if used := payment.GetOutcome(); used == nil {
 			continue
 		} else if isProven, err := t.compareOutcome(used, m.Purpose, directory); err != nil {
@@ -91,11 +91,13 @@ func (r *Recorder) isEarlierPayment(t *Transaction, firm string, directory *Dire
 		return false
 	}
 	for _, assignee := range t.assignees {
-		if transfer.Credit, _, err = directory.findAccount(assignee, t.currency); err != nil {
+		var fields types.OptionalFields
+		if transfer.Credit, fields.CreditFirm, err = directory.findAccount(assignee, t.currency); err != nil && fields.CreditFirm == nil {
 			continue
 		}
+		transfer.Options, _ = types.NewRowOptions(fields) // Any firm is valid.
 		for _, transfer.Debit = range directory.listDebitAccounts(firm, t.currency) {
-			if r.client.FindPredecessorPayment(firm, &transfer, false) != nil {
+			if HasSettledEarlier(r.client, firm, &transfer) {
 				return true
 			}
 		}

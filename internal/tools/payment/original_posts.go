@@ -198,7 +198,9 @@ func (p *postCheck) selectUsedOriginals(ctx context.Context, originals []postOri
 		for _, predecessor := range lookalike.ListPredecessors(original.name.text, original.text) {
 			references = append(references, original.name.prefix+predecessor)
 		}
-		if slices.ContainsFunc(references, func(reference string) bool { return p.isListed[lookalike.Fold(reference)] }) {
+		if slices.ContainsFunc(references, func(reference string) bool {
+			return p.isListed[lookalike.Fold(reference)] || p.client.FindPredecessorPayment(p.firm, &types.Transfer{Reference: reference}, false) != nil
+		}) {
 			continue
 		}
 		for _, name := range p.posts[original.index].names {

@@ -942,7 +942,7 @@ type CheckReferencesResponse struct {
 	// a version 2 batch with that checked height. It is empty if no such batch could execute.
 	CheckedHash []byte `protobuf:"bytes,5,opt,name=checked_hash,json=checkedHash,proto3" json:"checked_hash,omitempty"`
 	// The node knows payee terms: XXH64(debit, 0, amount), with 4 in bits 0 to 2 and the number of the payee's firm in
-	// bits 3 to 18. They find a lookalike whichever account it credited, unless it named another firm. Release 0.5.0 finds none.
+	// bits 3 to 18. They find a lookalike that has not failed, whichever account of that firm it credited. Release 0.5.0 finds none.
 	ComparesPayeeTerms bool `protobuf:"varint,6,opt,name=compares_payee_terms,json=comparesPayeeTerms,proto3" json:"compares_payee_terms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
