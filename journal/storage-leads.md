@@ -17,7 +17,7 @@ Model testers and reviews left these leads. Each was checked against the current
 | A second restart forgets a resync | [Fixed before](bugs/restart-in-partition-loses-conflict.md) (`TestRestartBetweenTheCatchUpAndItsResyncForgetsNoGap`) |
 | Evidence under a forged set of real keys stays `reported` | It needs a current quorum, which also decides what commits. The alarm is raised, the evidence names the keys offline, and the forged cutoff convicts them at the first real handover or at its height |
 | One key can have about 22 harmless statements stored for each unexpired height | That is the bound, and they expire. Each is validly signed, and dropping one could hide its conflict. Not measured |
-| A node that is over 8 changes of the set behind refuses a fork's proofs | It says that it has not compared them. A current node and `zuvaro verify` do |
+| A node that is over 8 changes of the set behind refuses a fork's proofs | Fixed with [a later find](bugs/padded-handover-hides-fork.md) |
 | A damaged archived snapshot is dropped, and a day's end in an outage gets none | The blocks give its state again, so a proof takes longer and is the same |
 | The scrub reads neither index tables nor statements | They are derived, checked at each read, and rebuilt after damage |
 | A killed writer leaves the parts of its upload | They are no object and affect no read. A lifecycle rule of the bucket removes them |
