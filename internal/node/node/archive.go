@@ -56,7 +56,8 @@ func (n *node) openArchive(ctx context.Context) error {
 // syncDerivedData is archive.ArchiverConfig.SyncDerivedData. Without it, a power loss of all nodes would leave payments
 // waiting for the archive.
 func (n *node) syncDerivedData(ctx context.Context, lastHeight types.Height) (isSynced bool, err error) {
-	if height, err := n.replica.Syncer.SyncHistory(); err != nil || height < lastHeight {
+	// On a full disk nothing extends the tree, and peers or the archive supply its hashes afterwards.
+	if height, err := n.replica.Syncer.SyncHistory(); err != nil || (height < lastHeight && !n.onlyPrunes) {
 		return false, err
 	}
 	// A failed index must not keep pruning from freeing the disk that it needs. It has its own alarm.

@@ -42,7 +42,14 @@ func linkNextLogFiles(logDirectory string) (paths []string) {
 	return paths
 }
 
-func TestValidatorWithAFullDiskPrunesBeforeItStartsAgain(t *testing.T) {
+func TestValidatorWithAFullDiskPrunesBeforeItStartsAgain(t *testing.T) { checkPruningOfAFullDisk(t) }
+
+func TestFullDiskIsPrunedWithoutTheTreeOfBlockHashes(t *testing.T) {
+	checkPruningOfAFullDisk(t, "history-tree")
+}
+
+// checkPruningOfAFullDisk removes lostNames from the data directory once the disk is full.
+func checkPruningOfAFullDisk(t *testing.T, lostNames ...string) {
 	if _, err := os.Stat("/dev/full"); err != nil {
 		t.Skip("this system has no /dev/full")
 	}
@@ -71,6 +78,9 @@ func TestValidatorWithAFullDiskPrunesBeforeItStartsAgain(t *testing.T) {
 			err := os.Rename(archiveDirectory+".volume", archiveDirectory)
 			for _, path := range linkPaths {
 				err = errors.Join(err, os.Remove(path))
+			}
+			for _, name := range lostNames {
+				err = errors.Join(err, os.Remove(filepath.Join(c.getDataDirectory("v000"), name)))
 			}
 			requireNoError(t, err)
 		}), nil)),
