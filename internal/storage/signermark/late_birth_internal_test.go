@@ -78,3 +78,15 @@ func TestLegacyMarkThatIsRestoredBesideItsOldLockFilesIsACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestLateLegacyMarkThatGotTwoRoundsAtOnceIsACopy(t *testing.T) {
+	blockTime := time.Unix(1_800_000_000, 0)
+	mark := &consensus.VotingState{Position: consensus.Position{Height: 10, Round: 1}, ParentTime: types.NewTime(blockTime)}
+	for lifetime, expected := range map[time.Duration]bool{0: true, time.Second: false} {
+		birthTime := blockTime.Add(time.Minute)
+		origin := Origin{BirthTime: birthTime, modificationTime: birthTime.Add(lifetime), lockTime: blockTime.Add(-time.Hour)}
+		if origin.isCopy(0, mark, &consensus.VotingState{Position: consensus.Position{Height: 10}}) != expected {
+			t.Errorf("with a lifetime of %v, isCopy is not %t", lifetime, expected)
+		}
+	}
+}

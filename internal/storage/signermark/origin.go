@@ -65,7 +65,7 @@ func (o Origin) isCopy(storedID uint64, mark, earlier *consensus.VotingState) bo
 	case lifetime < 0 || (isLate && lockDelay > maxLegacyBirthDelay):
 		return true
 	case earlier.Position.Height == mark.Position.Height:
-		return false
+		return isLate && earlier.Position != mark.Position && lifetime < minLegacyLifetime
 	case isLate:
 		// A restore over the existing files can leave the lock files alone. So this passes only what a restart leaves that has
 		// committed a block from before it: a lost round, and the next height soon after the birth.
