@@ -24,4 +24,5 @@ Each target that decodes outside bytes now fails an input that allocates over 32
 In 20 s each, or 60,000 inputs for the slow ones, no target reached a bound. The fuzzer's inputs stay small, so this finds a trusted length prefix or a loop, but not a large linear factor; `verify/file_size_test.go` has those.
 
 The longer run did fail `FuzzDecodeResults`. It still required that results encode as they were read, although decoding has since [corrected their division](bugs/regrouped-results-hide-feed-entries.md) before protocol 5.
-It now requires that only with the prefix of protocol 5, and otherwise that the stored encoding is stable and decides the root. That passed 1.5 million inputs.
+It now requires that the stored encoding is stable and decides the root. A model reviewer confirmed that the old check was wrong, and showed that this replacement missed a correction which changes amounts.
+So a corrected input must also have the outcomes that it has with the prefix of protocol 5, under which it must encode as it was read.

@@ -3,6 +3,7 @@ package chain_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -78,6 +79,15 @@ func FuzzReadSnapshot(f *testing.F) {
 	})
 }
 
+func formatOutcomesWithoutSalts(results *ledger.Results) string {
+	var text []byte
+	for _, outcome := range results.GetOutcomes() {
+		text = fmt.Appendln(text, outcome.Kind, outcome.Status, outcome.Firm, outcome.GroupSize, outcome.GroupIndex, outcome.GetReference(),
+			outcome.Transfer.Debit, outcome.Transfer.Credit, outcome.Transfer.Amount)
+	}
+	return string(text)
+}
+
 func FuzzDecodeResults(f *testing.F) {
 	// Only the outcomes of an action depend on the salt key.
 	c := newConsortium(f)
@@ -85,12 +95,18 @@ func FuzzDecodeResults(f *testing.F) {
 		c.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b")),
 		c.signAction(getSigner(0), &action.PostInstruction{Rows: newExchange(1).Rows, Deadline: c.Genesis.Time + 1, TradeID: "T", Counterparty: 1}))
 	f.Add(result.Results.Encode())
+	f.Add(result.Results.Encode()[1:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzzbounds.Enforce(t, len(data))
 		if decoded, err := ledger.DecodeResults(result.Block, data); err == nil {
 			// Decoding corrects the division of results without the prefix of protocol 5, and a node stores their new encoding.
 			stored := decoded.Encode()
-			requireEqual(t, "equality of the encodings", bytes.Equal(stored, data) || data[0] != result.Results.Encode()[0], true)
+			if !bytes.Equal(stored, data) {
+				prefixed := append([]byte{result.Results.Encode()[0]}, data...)
+				stated := chaintest.Must(ledger.DecodeResults(result.Block, prefixed))
+				requireEqual(t, "equality of the prefixed encodings", bytes.Equal(stated.Encode(), prefixed), true)
+				requireEqual(t, "outcomes after the correction", formatOutcomesWithoutSalts(decoded), formatOutcomesWithoutSalts(stated))
+			}
 			again := chaintest.Must(ledger.DecodeResults(result.Block, stored))
 			requireEqual(t, "stability of the stored results", bytes.Equal(again.Encode(), stored) && again.GetRoot() == decoded.GetRoot(), true)
 			requireEqual(t, "equality of the roots", decoded.GetRoot() == result.Results.GetRoot(), bytes.Equal(result.Results.Encode(), stored))
