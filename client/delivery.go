@@ -369,10 +369,12 @@ func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 		if work, e.work = work+e.work, 0; leaves[0].Status == types.StatusQueueFull {
 			// The batch has executed without an effect. It counts as replaced, in case the leaves are those of another one.
 			e.isQueueFull, e.isReplaceable, e.replacedRows, rechecks = true, true, append(e.replacedRows, e.signedRows), append(rechecks, e)
-		} else if index := slices.IndexFunc(leaves, isDuplicateOutcome); index >= 0 && isOwnBatch && e.isCosigned() {
+		} else if index := slices.IndexFunc(leaves, isDuplicateOutcome); index >= 0 && e.isCosigned() {
 			// A batch executes once, and a draft is not signed again. So it has failed for good, unless the check shows a repeat.
 			e.refusal = fmt.Errorf("%w: %q of the draft, or too many of its lookalikes; its firms must sign a new draft", ErrReferenceUsed, leaves[index].GetReference())
-			e.requiredHeight, rechecks = outcomes.Confirmation.GetHeight(), append(rechecks, e)
+			if rechecks = append(rechecks, e); isOwnBatch { // Other salts may be those of another draft, so this one must expire first.
+				e.requiredHeight = outcomes.Confirmation.GetHeight()
+			}
 		} else if hasUnusedReference(leaves) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -49,8 +48,10 @@ func TestDraftWhoseOtherFirmHasUsedItsReferenceIsRefusedAsAConflict(t *testing.T
 	submitter := c.openFirmClient("firm00", false)
 	draft := signDraft(t, submitter, c.openFirmClient("firm01", false))
 	c.submitRows(0, "", "201,301,1,USD,second")
-	start := time.Now()
-	if result := chaintest.Must(submitter.SubmitDraft(t.Context(), draft))[0]; result.Status != client.StatusRefused || !errors.Is(result.Err, client.ErrReferenceUsed) {
-		t.Errorf("the result after %s is %s, %v; expected a refusal for a used reference", time.Since(start), result.Status, result.Err)
+	// The second submission has other salts than the batch that has executed, so it waits until the draft has expired.
+	for submission := range 2 {
+		if result := chaintest.Must(submitter.SubmitDraft(t.Context(), draft))[0]; result.Status != client.StatusRefused || !errors.Is(result.Err, client.ErrReferenceUsed) {
+			t.Errorf("the result of submission %d is %s, %v; expected a refusal for a used reference", submission+1, result.Status, result.Err)
+		}
 	}
 }
