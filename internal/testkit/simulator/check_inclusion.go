@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,6 +29,8 @@ type inclusionAudit struct {
 	pending []admittedBatch
 	// proposals holds, by payload hash, the first honest prevote of each block.
 	proposals map[types.Hash]firstPrevote
+	// sendTimes holds, by payload hash, when a faulty validator first sent the proposal of each block.
+	sendTimes map[types.Hash]time.Duration
 	// parentProposalTime is that of the last committed block.
 	parentProposalTime time.Duration
 	// censoringBlocks holds the committed blocks whose firm is yet to be demoted.
@@ -46,6 +51,16 @@ type firstPrevote struct {
 func (c *cluster) recordPrevote(prevote types.Statement) {
 	if _, isKnown := c.inclusion.proposals[prevote.ValueHash]; !isKnown && c.inclusion.proposals != nil {
 		c.inclusion.proposals[prevote.ValueHash] = firstPrevote{c.GetTime(), prevote.Round}
+	}
+}
+
+func (c *cluster) recordFaultyProposal(message *simnet.Message) {
+	if c.inclusion.sendTimes == nil || !c.nodes[message.From.Label].isByzantine {
+		return
+	}
+	if proposal, isProposal := decodeConsensusMessage(message).(*consensus.ProposalMessage); isProposal {
+		hash := proposal.Manifest.Header.Payload.GetHash()
+		c.inclusion.sendTimes[hash] = cmp.Or(c.inclusion.sendTimes[hash], c.GetTime())
 	}
 }
 
@@ -88,6 +103,11 @@ func (c *cluster) isCensoring(block *types.Block, proposal firstPrevote) bool {
 	if interval < minCensorshipInterval || proposal.round > 0 || proposal.time < c.inclusion.parentProposalTime+interval {
 		return false
 	}
+	// A block cannot have a later bundle than its proposal. Its slices can be withheld, as those of an honest block can by faulty relays.
+	arrivalTime := proposal.time
+	if sendTime, isSent := c.inclusion.sendTimes[block.Header.Payload.GetHash()]; isSent {
+		arrivalTime = min(arrivalTime, sendTime+2*c.getMaxDelay())
+	}
 	isServed := map[types.FirmID]bool{}
 	for _, slice := range block.Slices {
 		for _, bundle := range slice.Bundles {
@@ -95,7 +115,7 @@ func (c *cluster) isCensoring(block *types.Block, proposal firstPrevote) bool {
 		}
 	}
 	return slices.ContainsFunc(c.inclusion.pending, func(admitted admittedBatch) bool {
-		return !isServed[admitted.GetFirm()] && admitted.admissionTime+interval+inclusionDelay <= proposal.time && !c.hasVoidAttestations(admitted.Bundle, view)
+		return !isServed[admitted.GetFirm()] && admitted.admissionTime+interval+inclusionDelay <= arrivalTime && !c.hasVoidAttestations(admitted.Bundle, view)
 	})
 }
 

@@ -190,6 +190,7 @@ func (c *cluster) interceptMessage(message *simnet.Message) bool {
 		c.traceMessage(message, isDelivered)
 	}
 	if isDelivered {
+		c.recordFaultyProposal(message)
 		c.adversary.handleTraffic(message)
 	}
 	return isDelivered

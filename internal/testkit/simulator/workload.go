@@ -64,7 +64,7 @@ func (w *workload) newConflictingBatch(batch *types.Bundle) *types.Bundle {
 func (w *workload) submitAuditedBatches(meanGap time.Duration) {
 	c := w.cluster
 	if c.inclusion.proposals == nil {
-		c.inclusion.proposals = map[types.Hash]firstPrevote{}
+		c.inclusion.proposals, c.inclusion.sendTimes = map[types.Hash]firstPrevote{}, map[types.Hash]time.Duration{}
 	}
 	c.Schedule(c.DrawDuration(0, 2*meanGap), func() {
 		if entry := drawElement(c.Scheduler, c.getHonestNodes()...); entry.getTip() > lastFencedHeight {
