@@ -22,7 +22,10 @@ func TestGatewayShowsNoLegOfACycleOrTradeAsAPayment(t *testing.T) {
 		text := "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\nTRADE,FX-1," + other + ",101,201,10,USD\nTRADE,FX-1," + other + ",203,103,9,EUR\n\n"
 		_ = devnettest.NewCommand(t, "trade", "post", writeTemporaryFile(t, "trade.csv", text), "--firm", firm, "--deadline", "1h", "--devnet", c.Directory).Run() // The first side exits with 3.
 	}
-	for firm, references := range map[string][]string{"firm00": {"CYCLE", "TRADE"}, "firm01": {"TRADE"}} {
+	c.runOnline(0, "instruction post 101:201:3:USD 101:301:4:USD --reference POST --deadline 1h --firm firm00")
+	c.submitRows(0, "", "101,201,3,USD,ROW-1,,g", "101,301,4,USD,ROW-2,,g")
+	startGateway(t, c.Directory, "firm00").expectAnswer("/v1/payments?reference=ROW-1", "", `"amount":"3.00"`)
+	for firm, references := range map[string][]string{"firm00": {"CYCLE", "TRADE", "POST"}, "firm01": {"TRADE"}} {
 		g := startGateway(t, c.Directory, firm)
 		for _, reference := range references {
 			if answer := g.expectAnswer("/v1/payments?reference="+reference, "", "200 OK", `"status":"settled"`); strings.Contains(answer, "debit_account") {
@@ -35,7 +38,7 @@ func TestGatewayShowsNoLegOfACycleOrTradeAsAPayment(t *testing.T) {
 func TestGatewayRefusesAShortQueueTimeAndHonoursAPastExpiry(t *testing.T) {
 	c, sample := startMessageChain(t)
 	tokenPath := writeTemporaryFile(t, "tokens", gatewayToken)
-	expectText(t, c.runOnline(2, "gateway --firm firm00 --listen 127.0.0.1:0 --token-file %s --queue-time 1ms", tokenPath), "two block intervals")
+	expectText(t, c.runOnline(2, "gateway --firm firm00 --listen 127.0.0.1:0 --token-file %s --queue-time 1ms", tokenPath), "three block intervals")
 	g := startGateway(t, c.Directory, "firm00")
 	g.expectAnswer(gatewayMessagesPath, strings.Replace(sample, "<NbOfTxs>", "<XpryDtTm>"+time.Now().Add(-time.Hour).Format(time.RFC3339)+"</XpryDtTm><NbOfTxs>", 1), "TM01")
 	g.expectAnswer(gatewayMessagesPath, sample, "TM01")

@@ -109,8 +109,8 @@ func (r *gatewayRun) openConfig() (config gateway.Config, err error) {
 	if err != nil {
 		return config, err
 	}
-	if minTime := 2 * clientConfig.Genesis.Parameters.GetBlockInterval(); r.queueTime > 0 && r.queueTime < minTime {
-		return config, fmt.Errorf("--queue-time is %s, expected at least two block intervals, %s; even a funded payment would expire", r.queueTime, minTime)
+	if minTime := 3 * clientConfig.Genesis.Parameters.GetBlockInterval(); r.queueTime > 0 && r.queueTime < minTime {
+		return config, fmt.Errorf("--queue-time is %s, expected at least three block intervals, %s; even a funded payment could expire", r.queueTime, minTime)
 	}
 	key, err := selectFirmKey(clientConfig.Keys, r.firm)
 	if err != nil {

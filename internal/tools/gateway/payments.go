@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -127,7 +128,30 @@ func buildTransfer(fields map[string]string, directory *iso20022.Directory, defa
 	return transfer, transfer.Validate()
 }
 
-func newPaymentResponse(reference string, result client.Result) response {
+// newLookupResponse is newPaymentResponse for the latest result of a reference, which for a post, a trade or a cycle is its first leg.
+func (g *gateway) newLookupResponse(ctx context.Context, reference string, result client.Result) (response, error) {
+	outcome, legCount := result.GetOutcome(), 0
+	if outcome == nil || outcome.Action != nil {
+		return newPaymentResponse(reference, result, false), nil
+	}
+	if outcome.Kind != types.TransferOutcome || outcome.Transfer.Options.GetFields().TradeID != "" {
+		return newPaymentResponse(reference, result, true), nil
+	}
+	if outcome.GroupSize > 1 && !result.IsOpen() { // Each row of a group has its own reference, and the legs of a post share one.
+		legs, err := g.Client.GetLegs(ctx, g.Firm, reference)
+		if err != nil {
+			return response{}, fmt.Errorf("get the legs of the reference: %w", err)
+		}
+		for index := range legs {
+			if leg := legs[index].GetOutcome(); leg.Firm == outcome.Firm && leg.GetReference() == outcome.GetReference() {
+				legCount++
+			}
+		}
+	}
+	return newPaymentResponse(reference, result, legCount > 1), nil
+}
+
+func newPaymentResponse(reference string, result client.Result, hasFurtherLegs bool) response {
 	report, statusCode := paymentReport{Reference: reference, Status: result.Status, IsRepeat: result.IsRepeat}, http.StatusOK
 	earlierStatus, isEarlier := iso20022.FindEarlierStatus(&result)
 	switch outcome := result.GetOutcome(); {
@@ -143,8 +167,8 @@ func newPaymentResponse(reference string, result client.Result) response {
 		if report.Detail = "an action or a posted instruction has the reference"; result.IsOpen() {
 			statusCode = http.StatusAccepted
 		}
-	case outcome.Kind != types.TransferOutcome || outcome.Transfer.Options.GetFields().TradeID != "": // It is only the first of several.
-		report.Position, report.Detail = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index}), "a cycle or a trade has the reference"
+	case hasFurtherLegs:
+		report.Position, report.Detail = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index}), "an instruction with several legs has the reference"
 	default:
 		transfer := &outcome.Transfer
 		report.Position = iso20022.FormatPosition(types.Position{Height: result.Height, Index: result.Index})
@@ -179,7 +203,7 @@ func (g *gateway) handlePayment(request *exchange) (response, error) {
 	}
 	result := g.settleTransfers(request.Context(), transfers, false)[0]
 	g.metrics.recordResult(&result)
-	return newPaymentResponse(fields["reference"], result), nil
+	return newPaymentResponse(fields["reference"], result, false), nil
 }
 
 func readReference(request *exchange) (string, error) {
@@ -195,7 +219,7 @@ func (g *gateway) handlePaymentLookup(request *exchange) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	return newPaymentResponse(reference, g.findResult(request.Context(), reference)), nil
+	return g.newLookupResponse(request.Context(), reference, g.findResult(request.Context(), reference))
 }
 
 func (g *gateway) handleCancellation(request *exchange) (response, error) {
@@ -204,7 +228,7 @@ func (g *gateway) handleCancellation(request *exchange) (response, error) {
 		return response{}, err
 	}
 	ctx := request.Context()
-	return newPaymentResponse(reference, g.cancelPayments(ctx, []client.Result{g.findResult(ctx, reference)})[0]), nil
+	return g.newLookupResponse(ctx, reference, g.cancelPayments(ctx, []client.Result{g.findResult(ctx, reference)})[0])
 }
 
 func (g *gateway) handleReceipt(request *exchange) (response, error) {
