@@ -120,6 +120,6 @@ A model that wrote none of these changes reviewed those of 0.5.0 and after. "Sta
 | `TestManyReferencesNeedNoLookupEach` | Weaker; only the test beside it counts so closely that a hedge matters | Default hedging again | |
 | `TestOnlyOverAThirdOfThePowerOverrulesTheClock` | The old rule [stalled the chain](bugs/slow-clock-stalls-chain.md); the two tests are as strict | Unchanged | They fail if a poll needs any power, a quarter, or more than all, and if it follows one refusal |
 | The format fixture adopts its mark | Weaker | The mark must first read as a copy. `.ci/upgrade-protocol-5.sh` runs original ones | |
-| Failed or delayed reads passed | Weaker | [One attempt and 15 s](bugs/checks-pass-without-coverage.md#unanswered-reads) | It found [a bug](bugs/last-refusal-chooses-the-error.md). An SDK that believes one other firm's refusal breaks only this check |
+| Failed or delayed reads passed | Weaker | [One attempt and 30 s](bugs/checks-pass-without-coverage.md#unanswered-reads) | It found [a bug](bugs/last-refusal-chooses-the-error.md). An SDK that believes one other firm's refusal breaks only this check |
 | A faulty validator could be named for any offense | Weaker in the scenarios; the black-box checker always needed the declared offense | Validator, height and class must be staged, also in pending evidence. A twin is a live replica, so it may commit any offense from its split on | `TestCheckerFailsAnAccusationOfAnHonestValidatorOrOfAnotherOffense` |
 | No test asserted the recovery times | A gap | `scenario recovery` | At 100 transfers a second on two cores, commits resumed within 0.4 s and votes within 1.9 s. Starved, commits resumed within 1.3 s. A start that takes 10 s longer fails it. Slower redials and fence retries do not, because its faults need neither |
