@@ -28,8 +28,11 @@ In the SDK, an overloaded firm waits twice as long as its receipts take, and ret
 
 Two or three runs shared six cores. Once only the largest firm has a backlog, its own uplink limits it to 6,400 a second; the last two runs had 4,800 to 6,900 then.
 
+**At twice the capacity** the claims of slow links then lapsed between the blocks, so large bundles and pulls returned: one run of `links/all2` had 85%. The links now count as slow for as much longer as the claims have gone on, up to 6 s.
+After their first 5 s, two runs lost 2 and 0 rounds without that, and two with it none; the quiet firm's p99 was 3.5 and 3.1 s, and then 2.4 and 3.6 s.
+
 **Cost.** A faulty root can claim slow links. Bundles then have about 1.5% more bytes and a signature for each 100 rows, and a witness can delay an attestation by 1 s and more instead of 250 ms, until it counts as silent.
 After a late commit, the cold window then returns in 30 heights instead of 5.
 
-**Tests.** `TestBundlesAreSmallWhileTheLinksAreSlow`, `TestRequestsThatWaitOnSlowLinksAreNotRepeated`, `TestColdWindowStaysAwayWhileOverloadedLinksAreSlow`, `TestOverloadedFirmWaitsTwiceAsLongAsItsReceiptsTake` and
+**Tests.** `TestBundlesAreSmallWhileTheLinksAreSlow`, `TestLinksCountAsSlowForLongerAfterALongSeriesOfClaims`, `TestRequestsThatWaitOnSlowLinksAreNotRepeated`, `TestColdWindowStaysAwayWhileOverloadedLinksAreSlow`, `TestOverloadedFirmWaitsTwiceAsLongAsItsReceiptsTake` and
 `TestOverloadedFirmReturnsToItsOwnNodesIfAnotherFirmsNodeIsLateToo`. The simulator did not show the collapse, because it has neither the SDK nor the real attestation requests.

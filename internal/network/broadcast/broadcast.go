@@ -69,9 +69,11 @@ type Service struct {
 	inbox    *inbox.Inbox
 	counters counters
 	listener Listener
-	// lateBytes and slowUntil, which is the latest of the trees', are read off the loop.
+	// lateBytes and slowUntil, which is the end of AreLinksSlow, are read off the loop.
 	lateBytes, slowUntil atomic.Int64
 	repairs              ratelimit.RepairBudget
+	// The latest series of claims of a slow uplink lasted from firstSlowTime to lastSlowTime.
+	firstSlowTime, lastSlowTime time.Duration
 
 	view     *schedule.View
 	round    types.Round

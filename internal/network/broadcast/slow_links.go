@@ -8,8 +8,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 )
 
-// maxAnswerQueueTime is how long the queue to a peer may have been occupied for its pull to be answered on slow links.
-const maxAnswerQueueTime = 20 * time.Millisecond
+const (
+	// maxAnswerQueueTime is how long the queue to a peer may have been occupied for its pull to be answered on slow links.
+	maxAnswerQueueTime = 20 * time.Millisecond
+	// The measures for slow links keep the uplinks just free, which interrupts the claims although the overload lasts. So the links
+	// count as slow for as much longer as the claims have gone on, up to maxSlowLinkMemory.
+	maxSlowLinkMemory = 6 * time.Second
+)
 
 // ReportSlowUplink says that this root has more bundles than its uplink carries. It tells its trees, and for
 // limits.SlowLinkPeriod no root holds a bundle in an outbox or gives the proposer an earlier copy. See journal/slow-links.md.
@@ -25,8 +30,12 @@ func (s *Service) ReportSlowUplink() {
 
 func (s *Service) markTreeSlow(tree overlay.Tree) {
 	s.counters.slowClaims.Add(1)
-	s.trees[tree].slowUntil = s.getNow() + limits.SlowLinkPeriod
-	s.slowUntil.Store(int64(s.trees[tree].slowUntil))
+	now := s.getNow()
+	if s.lastSlowTime == 0 || now > s.lastSlowTime+maxSlowLinkMemory {
+		s.firstSlowTime = now
+	}
+	s.lastSlowTime, s.trees[tree].slowUntil = now, now+limits.SlowLinkPeriod
+	s.slowUntil.Store(int64(now + min(limits.SlowLinkPeriod+now-s.firstSlowTime, maxSlowLinkMemory)))
 }
 
 func (s *Service) isTreeSlow(tree overlay.Tree) bool { return s.getNow() < s.trees[tree].slowUntil }
