@@ -26,6 +26,7 @@ And three probes that are late although the rate is near the floor double the 20
 | 400 ms | 70 | 419 |
 | 800 ms | 61 | 393 |
 
-The cost is that an uplink which other traffic delays by over 200 ms still serves the required rate. These two cases were not run on real processes.
+The cost is that an uplink which other traffic delays by over 200 ms still serves the required rate. Real processes with a jitter of 300 ms for each host showed no gain: both builds caught up 20 s within 17 s, in one run each.
+On uplinks of 10 Mbit/s without jitter, that took 14 s before and 11 s after, at a p99 of 4.0 and 5.2 s.
 
 **Tests.** `TestServingExceedsTheChainRateDespiteJitter` receives 66 kB/s without the first fix and 459 with it. `TestServingKeepsItsRateAfterEmptyBlocksAndUnderLongJitter` has the table. `TestRequiredRateYieldsToASlowerUplink` bounds the cost.
