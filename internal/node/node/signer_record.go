@@ -137,7 +137,7 @@ func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 
 // readMark sets s.mark, and returns the witnesses. It refuses a signer record that the node would use.
 func (s *survey) readMark(home *config.Home, log *store.Store, tipContext *types.Context) (*signermark.Witnesses, error) {
-	file, mark, err := signermark.Open(vfs.OS{}, home.Config.SignerMarkFile, home.Genesis.GetChainID(), store.GetLockPath(home.Config.DataDirectory))
+	file, mark, err := signermark.Open(vfs.OS{}, home.Config.SignerMarkFile, home.Genesis.GetChainID(), log.ListOriginPaths()...)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}

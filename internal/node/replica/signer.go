@@ -8,7 +8,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/signermark"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -47,7 +46,7 @@ func (r *Replica) configureSigner(machineConfig *consensus.Config) (err error) {
 		return nil
 	}
 	path := cmp.Or(r.config.MarkPath, r.config.DataDirectory+".mark")
-	r.mark.file, r.mark.initial, err = signermark.Open(cmp.Or(r.config.MarkFS, r.config.FS), path, r.view.ChainID, store.GetLockPath(r.config.DataDirectory))
+	r.mark.file, r.mark.initial, err = signermark.Open(cmp.Or(r.config.MarkFS, r.config.FS), path, r.view.ChainID, r.Store.ListOriginPaths()...)
 	if err != nil {
 		return err
 	}

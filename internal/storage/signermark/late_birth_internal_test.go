@@ -23,11 +23,11 @@ func TestLegacyMarkAfterABlockFromBeforeAnOutageIsNoCopy(t *testing.T) {
 	}
 }
 
-func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
+func TestLateLegacyMarkIsACopyBesideANewLockOrLogFile(t *testing.T) {
 	directory := t.TempDir()
-	path, dataLockPath := filepath.Join(directory, "signer.mark"), filepath.Join(directory, "LOCK")
-	chaintest.Must(0, errors.Join(os.WriteFile(path+lockSuffix, nil, 0o600), os.WriteFile(dataLockPath, nil, 0o600)))
-	lockBirthTime := chaintest.Must(ReadOrigin(vfs.OS{}, dataLockPath)).BirthTime
+	path, dataLockPath, logPath := filepath.Join(directory, "signer.mark"), filepath.Join(directory, "LOCK"), filepath.Join(directory, "segment")
+	chaintest.Must(0, errors.Join(os.WriteFile(path+lockSuffix, nil, 0o600), os.WriteFile(dataLockPath, nil, 0o600), os.WriteFile(logPath, nil, 0o600)))
+	lockBirthTime := chaintest.Must(ReadOrigin(vfs.OS{}, logPath)).BirthTime
 	if lockBirthTime.IsZero() {
 		t.Skip("the file system stores no birth time")
 	}
@@ -40,15 +40,18 @@ func TestLateLegacyMarkIsACopyOnlyBesideALateLockFile(t *testing.T) {
 	waitForNextTimestamp()
 	record.Position.Height, file.fileID = 6, 0 // Release 0.5.0 wrote no id.
 	chaintest.Must(0, errors.Join(file.Write(record), file.Close()))
-	for _, isRestored := range []bool{false, true} {
-		if isRestored {
-			chaintest.Must(0, os.WriteFile(dataLockPath, nil, 0o600))
-		}
-		file, _, err := Open(vfs.OS{}, path, chainID, dataLockPath)
-		if chaintest.Must(0, errors.Join(err, file.Close())); file.IsCopy() != isRestored {
-			t.Errorf("IsCopy is %t, expected %t", file.IsCopy(), isRestored)
+	requireCopy := func(expected bool, dataPaths ...string) {
+		t.Helper()
+		file, _, err := Open(vfs.OS{}, path, chainID, dataPaths...)
+		if chaintest.Must(0, errors.Join(err, file.Close())); file.IsCopy() != expected {
+			t.Errorf("IsCopy is %t, expected %t", file.IsCopy(), expected)
 		}
 	}
+	chaintest.Must(0, os.WriteFile(logPath, []byte("appended"), 0o600))
+	requireCopy(false, dataLockPath, logPath)
+	chaintest.Must(0, errors.Join(os.Remove(logPath), os.WriteFile(logPath, []byte("restored"), 0o600), os.WriteFile(dataLockPath, nil, 0o600)))
+	requireCopy(true, dataLockPath)
+	requireCopy(true, logPath)
 }
 
 // Release 0.5.0 overwrites the slots in place, and fdatasync does not store the modification time.

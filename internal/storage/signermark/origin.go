@@ -22,7 +22,8 @@ type Origin struct {
 	// BirthTime is zero if the file system does not store it.
 	BirthTime, modificationTime time.Time
 	inode                       uint64
-	// lockTime is the latest birth or modification of the lock files of the mark and of the data directory. No release replaces or writes those.
+	isEmpty                     bool
+	// lockTime is the latest birth of the mark's lock file and of the dataPaths of Open, or modification of an empty one, which no release writes.
 	lockTime time.Time
 }
 

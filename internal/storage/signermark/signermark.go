@@ -57,8 +57,8 @@ type File struct {
 }
 
 // Open locks the mark file at path and returns its mark of chainID. The mark is nil if the file is missing, has no
-// intact slot, or belongs to another chain. dataLockPaths are lock files that a restore of the signer record creates anew.
-func Open(fileSystem vfs.FS, path string, chainID types.Hash, dataLockPaths ...string) (*File, *consensus.VotingState, error) {
+// intact slot, or belongs to another chain. dataPaths are files that a restore of the signer record creates anew.
+func Open(fileSystem vfs.FS, path string, chainID types.Hash, dataPaths ...string) (*File, *consensus.VotingState, error) {
 	file := &File{fileSystem: fileSystem, path: path, chainID: chainID}
 	err := fileSystem.CreateDirectory(filepath.Dir(path))
 	if err == nil {
@@ -67,7 +67,7 @@ func Open(fileSystem vfs.FS, path string, chainID types.Hash, dataLockPaths ...s
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the signer mark %s: %w", path, err)
 	}
-	mark, err := file.readMark(append([]string{path + lockSuffix}, dataLockPaths...))
+	mark, err := file.readMark(append([]string{path + lockSuffix}, dataPaths...))
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("read the signer mark %s: %w", path, err), file.Close())
 	}
@@ -100,7 +100,9 @@ func (f *File) readMark(lockPaths []string) (highest *consensus.VotingState, err
 	origin, err := ReadOrigin(f.fileSystem, f.path)
 	for _, path := range lockPaths {
 		lockOrigin, lockErr := ReadOrigin(f.fileSystem, path)
-		err = errors.Join(err, lockErr)
+		if err = errors.Join(err, lockErr); !lockOrigin.isEmpty {
+			lockOrigin.modificationTime = time.Time{}
+		}
 		origin.lockTime = slices.MaxFunc([]time.Time{origin.lockTime, lockOrigin.BirthTime, lockOrigin.modificationTime}, time.Time.Compare)
 	}
 	f.isCopy = origin.isCopy(storedID, highest, earlier)

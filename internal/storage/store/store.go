@@ -77,8 +77,14 @@ type Store struct {
 	damageCount int
 }
 
-// GetLockPath returns the path of the lock file of directory, which no release replaces.
-func GetLockPath(directory string) string { return filepath.Join(directory, "LOCK") }
+const lockFileName = "LOCK"
+
+// ListOriginPaths returns the lock file and the active segment. A start creates neither anew, and a restore of the directory mostly does.
+func (s *Store) ListOriginPaths() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return []string{filepath.Join(s.directory, lockFileName), s.log.getSegmentPath(s.log.segment)}
+}
 
 // Open locks directory, creates it if necessary, and recovers the log. It discards a torn tail, reports
 // other damage through GetMissingHeights and GetVotingState, and makes all that it keeps durable.
@@ -95,7 +101,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 			return nil, fmt.Errorf("open store %s: %w", directory, err)
 		}
 	}
-	lock, err := fileSystem.Lock(GetLockPath(directory))
+	lock, err := fileSystem.Lock(filepath.Join(directory, lockFileName))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
