@@ -196,6 +196,10 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 		a.isManifestStale = true
 		a.setArchivedHeight(0)
 	}
+	// Another writer's change ends only this attempt, and no task runs until the manifest is read again.
+	if errors.Is(err, errManifestChanged) || errors.Is(err, errObjectReplaced) {
+		retry.delay = 0
+	}
 	retry.delay = min(2*max(retry.delay, checkInterval), maxRetryDelay)
 	retry.dueTime = time.Now().Add(retry.delay)
 	a.failureCount.Add(1)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -110,5 +111,15 @@ func TestWriterUploadsNoHeightThatDoesNotVerify(t *testing.T) {
 	}
 	if _, err := n.bucket.OpenObject(t.Context(), getSegmentName(firstSegment)); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("opening the segment returned %v, expected fs.ErrNotExist", err)
+	}
+}
+
+func TestWriterThatKeepsLosingToAnotherDoesNotBackOff(t *testing.T) {
+	archiver := getTestChain().openNode(t, crashfs.New(), nil, testSettings).archiver
+	for _, err := range []error{errManifestChanged, errObjectReplaced} {
+		retry := &retryState{delay: maxRetryDelay}
+		if archiver.runTaskIfDue(t.Context(), func(context.Context) error { return err }, retry); retry.delay > time.Second {
+			t.Errorf("after %q the delay is %v, expected at most 1s", err, retry.delay)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -92,4 +93,16 @@ func TestLateLegacyMarkThatGotTwoRoundsAtOnceIsACopy(t *testing.T) {
 			t.Errorf("with a lifetime of %v, isCopy is not %t", lifetime, expected)
 		}
 	}
+}
+
+// The file is that of the start after the backup, and the restore has written it an hour later. A validator that was restarted in a stall of an hour has the same.
+func TestLegacyMarkOfALostRoundThatIsRestoredInPlaceIsACopy(t *testing.T) {
+	blockTime := time.Unix(1_800_000_000, 0)
+	origin := Origin{BirthTime: blockTime.Add(time.Minute), modificationTime: blockTime.Add(time.Hour), lockTime: blockTime.Add(-time.Hour)}
+	mark := &consensus.VotingState{Position: consensus.Position{Height: 10, Round: 1}, ParentTime: types.NewTime(blockTime)}
+	var violation error
+	if !origin.isCopy(0, mark, &consensus.VotingState{Position: consensus.Position{Height: 10}}) {
+		violation = errors.New("the restored file counts as the original")
+	}
+	knownissue.ExpectFailure(t, "legacy-home-restored-in-a-stall-passes", violation)
 }
