@@ -41,7 +41,7 @@ type submittedBranch struct {
 	*verify.Branch
 	// isFork says that it conflicts with another branch, and isConclusive that this evidence names over a third of a set of the chain.
 	isFork, isConclusive bool
-	// file is nil for a branch of cutoffs.
+	// file is nil for a branch of cutoffs, or of a prefix of the epoch proofs.
 	file       *provenBlockFile
 	fileNumber int
 }
@@ -107,12 +107,13 @@ func (c *fileComparison) compareExcessiveFiles(files [][]byte) {
 	}
 }
 
-// hasConflictingVotes reports whether the statements of the excessive files name their signers under the latest set.
+// hasConflictingVotes reports whether the statements of the excessive files name their signers under the latest set, at a
+// height whose set is not fixed. A vote of another height can have expired.
 func (c *fileComparison) hasConflictingVotes() bool {
 	return !c.hasUnknownSet && slices.ContainsFunc(c.excessiveStatements, func(first types.SignedStatement) bool {
 		return slices.ContainsFunc(c.excessiveStatements, func(second types.SignedStatement) bool {
 			conflict, _ := verify.ClassifyStatements(first.Statement, second.Statement)
-			return conflict.IsAttributable()
+			return conflict.IsAttributable() && conflict.Height > c.section.GetLastFixedHeight()
 		})
 	})
 }
@@ -142,6 +143,9 @@ func (c *fileComparison) addFile(fileNumber int, data []byte) error {
 	}
 	c.recordUnknownSets(file.EpochProofs)
 	if count := c.countFollowedProofs(file.EpochProofs); count < len(file.EpochProofs) {
+		if c.isForkWithinPrefix(file, count) {
+			return nil
+		}
 		return c.compareExcessiveProofs(file.Envelope, file.EpochProofs[:count], file.certificates...)
 	}
 	branch, err := file.VerifyBranch(c.anchor)
@@ -153,6 +157,27 @@ func (c *fileComparison) addFile(fileNumber int, data []byte) error {
 	}
 	c.addBranch(&submittedBranch{Branch: branch, file: file, fileNumber: fileNumber})
 	return nil
+}
+
+// isForkWithinPrefix compares the block of file if its first count epoch proofs lead to it. A forger can append any number of later ones.
+func (c *fileComparison) isForkWithinPrefix(file *provenBlockFile, count int) bool {
+	var shortened verify.BranchFile
+	switch whole := file.BranchFile.(type) {
+	case *verify.ProofFile:
+		copied := *whole
+		copied.EpochProofs, shortened = whole.EpochProofs[:count], &copied
+	case *verify.AccountFile:
+		copied := *whole
+		copied.EpochProofs, shortened = whole.EpochProofs[:count], &copied
+	}
+	branch, err := shortened.VerifyBranch(c.anchor)
+	if err != nil {
+		return false
+	}
+	added := &submittedBranch{Branch: branch}
+	c.addBranch(added)
+	isForeign, _ := c.compareWithOwnChain(branch, !added.isConclusive) // Without a fork, the caller refuses the file anyway.
+	return added.isFork || isForeign
 }
 
 // compareProvenBlock compares the branch of a file with the node's chain. It fails as addFile does.

@@ -286,3 +286,25 @@ func (c *testCluster) addForgedHandovers(count int, files ...*verify.ProofFile) 
 		file.Commit = certify(&file.Header)
 	}
 }
+
+func TestForgedCommitOfAnExpiredHeightIsFoundBeforeManyLaterEpochProofs(t *testing.T) {
+	parameters := defaults
+	parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 10, 1
+	for _, isEvidenceFile := range []bool{false, true} {
+		cluster := newTestCluster(t, 4, parameters, 1, 2, 3)
+		padded, _ := forgeCommitsBehindEpochProofs(cluster, 100)
+		cluster.runToHeight(30)
+		forged, lightClient := cluster.forgeCommit(4, 0, func(header *types.Header) { header.Payload.Time++ }), cluster.nodes[0].LightClient
+		evidence, _ := verify.CompareProofFiles(lightClient.GetAnchor(), forged.Encode(), cluster.forgeCommit(4, 0, func(*types.Header) {}).Encode())
+		forged.EpochProofs, evidence.First.EpochProofs = padded.EpochProofs, padded.EpochProofs
+		file := forged.Encode()
+		if isEvidenceFile {
+			evidence.Version = evidence.GetRequiredVersion()
+			file = evidence.Encode()
+		}
+		result, err := cluster.submit(0, evidencenet.Submission{ProofFiles: [][]byte{file}})
+		if err != nil || len(result.Cases) == 0 || result.UnexaminedCount > 0 || cluster.nodes[0].Evidence.GetStatus().ForkCount == 0 {
+			t.Errorf("evidence file %t: got %d cases, %d unexamined items and error %v, expected a fork", isEvidenceFile, len(result.Cases), result.UnexaminedCount, err)
+		}
+	}
+}
