@@ -102,12 +102,12 @@ A model that wrote none of these changes reviewed those of 0.5.0 and after. "Sta
 |---|---|---|---|
 | `partition-return` counted from the detection | Weaker | From the heal, with [a fix](bugs/returning-validator-waits-for-catch-up.md) | Starved, 7 to 19 heights before the fix, and 7 after it |
 | The 20 heights counted from a verification and a message's arrival | Weaker | From when an honest node has seen the offense and can reach a quorum | A witness that is 25 blocks away [cannot be helped](bugs/short-blocks-outrun-evidence.md), and is now listed as unpreventable |
-| The block share needed "processors that keep up" | No further assumption, and its check was never changed | Part of *timely links* | A proposer that misses the timeout looks like a dead one, whose turn must pass. [Starved runs](bugs/block-share-on-a-starved-machine.md) fail as often without an attack |
+| The block share needed "processors that keep up" | No further assumption, and its check was never changed | Part of *timely links* | A proposer that misses the timeout looks like a dead one, whose turn must pass. [Starved runs](bugs/block-share-on-a-starved-machine.md) also fail without an attack |
 | `archive verify` exempts a firm's last shards, and checks those from before protocol 4 only against each other | Weaker | [Restored](bugs/verify-overlooks-last-and-legacy-shards.md) by another model; the last shards from protocol 5 on | |
 | Two checks ignored the disk alarm | Weaker | [Already restored](bugs/disk-alarm-counts-reserved-blocks.md) | |
 | The upgrade check took a gap's alarm in any order, and one more of v005 | Weaker | The alarm must follow the new log line `installing a snapshot`. v005 has a further one only if its status showed the gap before its restart | |
 | The settlement scenario stops its plain load first | Weaker: nothing dated its last reads, and its feed pages were large | The settlement clients' own answers date all reads, and pages have 64 entries again | |
-| It has at most 256 open operations | The old test was wrong, and no check depends on the bound | Kept; the report counts the skipped operations | On two idle cores none is skipped. Starved and without the bound, its recorder took the processor from another test, which never drained |
+| It has at most 256 open operations | The old test was wrong, and no check depends on the bound | Kept; the report counts the skipped operations | On two idle cores none is skipped. Starved and without the bound, the overload test in the same process did not drain in one of three runs |
 | `TestResponseThatIsStillArrivingIsNotRequestedAgain` moved to a simulated clock | The old one was wrong: after 8 s a second request is right. The new one omits the path from a repeated row | `TestReceiptThatIsStillArrivingIsNotRequestedAgain` is the old test, for the first 8 s | Both fail if a download counts as silence |
 | Two follower tests retried a statement for 2 minutes | Weaker: they would pass a follower that is ready too early | They wait for `/readyz`, and then have one attempt | |
 | The test of unread responses had 12 slots | Weaker | It keeps them: with one it timed out under the race detector. `TestUnreadResponseHoldsNoSlotOfItsLane` has one slot | A call that keeps its turn while it writes passed the package's short tests. It fails with one slot, and in the new test |
