@@ -65,7 +65,7 @@ Model testers read these changes. Tests that only expect a new text, exit status
 
 | Test | Change | Strictness |
 |---|---|---|
-| The simulator's rule for a censor | A bundle's wait ends at the first prevote, or a round trip after the proposal if that is earlier. In seed 30,473 of one commit, the slices came 0.56 s after the proposal, which the bundle preceded by only 1.07 s. Faulty relays can delay an honest block's slices too, so voters must not complain of that | Unchanged for a block that arrives within a round trip, and otherwise weaker. No other model has reviewed it |
+| The simulator's rule for a censor | A bundle's wait ends at the first prevote, or a round trip after the proposal if that is earlier. In seed 30,473 of one commit, the slices came 0.56 s after the proposal, which the bundle preceded by only 1.07 s. Faulty relays can delay an honest block's slices too, so voters must not complain of that | Unchanged for a block that arrives within a round trip, and otherwise weaker. Another model confirmed the rule by reading, because the proposal fixes a block's content. It made only a proposal to an honest validator count |
 | `TestOperatorsResumeAChainThatLostItsSignerRecords` | A mark no longer waives the flags | Stricter |
 | `TestCertifiedBlockWithAnInvalidEntryIsSyncedAndReplayedWithAnAlarm` | It required the false conviction | It requires none |
 | `TestFailedSyncFailsTheSubmissionAndItsRepeatIsDurable` | For a fork it expects the evidence instead of an error | Equal |

@@ -29,7 +29,7 @@ type inclusionAudit struct {
 	pending []admittedBatch
 	// proposals holds, by payload hash, the first honest prevote of each block.
 	proposals map[types.Hash]firstPrevote
-	// sendTimes holds, by payload hash, when a faulty validator first sent the proposal of each block.
+	// sendTimes holds, by payload hash, when a faulty validator first sent the proposal of each block to an honest one.
 	sendTimes map[types.Hash]time.Duration
 	// parentProposalTime is that of the last committed block.
 	parentProposalTime time.Duration
@@ -55,7 +55,7 @@ func (c *cluster) recordPrevote(prevote types.Statement) {
 }
 
 func (c *cluster) recordFaultyProposal(message *simnet.Message) {
-	if c.inclusion.sendTimes == nil || !c.nodes[message.From.Label].isByzantine {
+	if c.inclusion.sendTimes == nil || !c.nodes[message.From.Label].isByzantine || c.nodes[message.To.Label].isByzantine {
 		return
 	}
 	if proposal, isProposal := decodeConsensusMessage(message).(*consensus.ProposalMessage); isProposal {
