@@ -126,7 +126,15 @@ func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
 	for _, code := range []zuvarov1.ErrorCode{zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED} {
 		f := newFixture(t, shortWindow)
 		f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: code}, forwardsRefused: true})
-		f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "a", 1))...)
+		// The window lasts 320 ms, so the chain waits for the forwarded batch. One that arrives later is rightly refused.
+		f.update(func() { f.isStalled = true })
+		results := make(chan []client.Result, 1)
+		go func(c *client.Client) { results <- f.settle(c, newRow(0, "a", 1)) }(f.newClient(0))
+		f.waitUntil(func() (isForwarded bool) {
+			f.update(func() { isForwarded = len(f.pool) > 0; f.isStalled = !isForwarded })
+			return isForwarded
+		})
+		f.requireStatus(client.StatusSettled, <-results...)
 	}
 	f := newFixture(t, shortWindow)
 	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER}})

@@ -123,3 +123,8 @@ A model that wrote none of these changes reviewed those of 0.5.0 and after. "Sta
 | Failed or delayed reads passed | Weaker | [One attempt and 30 s](bugs/checks-pass-without-coverage.md#unanswered-reads) | It found [a bug](bugs/last-refusal-chooses-the-error.md). An SDK that believes one other firm's refusal breaks only this check |
 | A faulty validator could be named for any offense | Weaker in the scenarios; the black-box checker always needed the declared offense | Validator, height and class must be staged, also in pending evidence. A twin is a live replica, so it may commit any offense from its split on | `TestCheckerFailsAnAccusationOfAnHonestValidatorOrOfAnotherOffense` |
 | No test asserted the recovery times | A gap | `scenario recovery` | At 100 transfers a second on two cores, commits resumed within 0.4 s and votes within 1.9 s. Starved, commits resumed within 1.3 s. A start that takes 10 s longer fails it. Slower redials and fence retries do not, because its faults need neither |
+
+## A refusal that was true
+
+`TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds` failed once under the race detector: a row that the nodes refuse and forward was `refused`. With eight copies on one core, 24 of 80 did so, and none of those rows had executed.
+Their batches had reached the fake chain after its window of 320 ms. The chain now waits for the forwarded batch; the assertion is unchanged, and 80 of 80 pass.
