@@ -55,6 +55,8 @@ type capacityMeter struct {
 	updateTime  time.Duration
 	// busyTime is that since the last commit, and lastBusyTime that of the height before.
 	busyTime, lastBusyTime time.Duration
+	// wasLight says that the height before has spent under fixedUtilization of a period on checks and on the wait for data.
+	wasLight bool
 	// jobTime and serialTime sum the durations of the jobs, which run in parallel, and of the executions since the last commit.
 	jobTime, serialTime time.Duration
 	// fixedSecondsSum is the part of secondsSum that is not attributed to costSum.
@@ -88,6 +90,7 @@ func (c *capacityMeter) getLoadTime(machine limits.Machine) time.Duration {
 
 func (c *capacityMeter) addBlock(now time.Duration, cost types.Work, interval time.Duration, machine limits.Machine) {
 	c.addActivity(now, 0)
+	c.wasLight = c.busyTime.Seconds()+c.waitSeconds < fixedUtilization*getPeriod(interval)
 	// The fixed part falls to 0 at targetUtilization, where the budget binds.
 	seconds := c.getLoadTime(machine).Seconds()
 	fixedSeconds := (targetUtilization*getPeriod(interval) - seconds) * fixedUtilization / (targetUtilization - fixedUtilization)
@@ -143,6 +146,13 @@ func (m *Mempool) GetBusyTime() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.meter.lastBusyTime
+}
+
+// WasHeightLight reports whether this node has hardly worked on the last committed block, or waited for its data.
+func (m *Mempool) WasHeightLight() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.meter.wasLight
 }
 
 // HandleChecking reports that this node has started or stopped checking slices. The calls alternate.

@@ -66,3 +66,20 @@ func TestOneSlowHeightLeavesTheUsualThroughput(t *testing.T) {
 		t.Errorf("the budget is %d, expected at least 90%% of %d", node.getBudget(), blockCost)
 	}
 }
+
+func TestHeightIsLightWithoutLongChecksOrWaits(t *testing.T) {
+	const ms = time.Millisecond
+	node, now := newCluster(t, 4, 0).nodes[0], time.Duration(0)
+	for _, test := range []struct {
+		checkTime, waitTime time.Duration
+		isLight             bool
+	}{{300 * ms, 0, false}, {100 * ms, 100 * ms, true}, {100 * ms, 200 * ms, false}} {
+		node.meter.addActivity(now, 1)
+		node.meter.addActivity(now+test.checkTime, -1)
+		node.HandleDataWait(test.waitTime)
+		now += 2 * time.Second
+		if node.meter.addBlock(now, 1000, time.Second, limits.Machine{}); node.WasHeightLight() != test.isLight {
+			t.Errorf("%+v: WasHeightLight is %t", test, node.WasHeightLight())
+		}
+	}
+}

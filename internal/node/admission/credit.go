@@ -39,6 +39,8 @@ type route struct {
 type blockSample struct {
 	duration time.Duration
 	work     types.Work
+	// isLight says that this node's own measurements rule out the work as the cause of a long duration.
+	isLight bool
 	// workByRoute is nil once the block is older than rateBlockCount.
 	workByRoute map[route]types.Work
 	// firmRates has each firm's work a second in the rateBlockCount blocks up to this one, and chainRate is their sum.

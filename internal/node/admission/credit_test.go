@@ -99,6 +99,24 @@ func TestColdWindowStaysAwayWhileOverloadedLinksAreSlow(t *testing.T) {
 	}
 }
 
+// Every height takes 2 s, and the load is constant.
+func TestWindowFollowsLongHeightsOnlyIfTheyAreLight(t *testing.T) {
+	for _, test := range []struct{ isLight, areLinksSlow, hasHeadroom bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		gate := newTestGate()
+		for range peakBlockCount {
+			gate.now += 2 * time.Second
+			batches := []*types.Batch{gate.newBatch(0), gate.newBatch(0)}
+			gate.HandleCommit(gate.now, Commit{
+				Block: &types.Block{Slices: []*types.Slice{{Bundles: []*types.Bundle{{Batches: batches, EntryNode: getNodeKey(0)}}}}}, Executed: batches,
+				Parameters: &testParameters, WasHeightLight: test.isLight, AreLinksSlow: test.areLinksSlow,
+			})
+		}
+		if limit := gate.GetUsage(0).LimitWork; (limit >= coldStartWorkRate) != test.hasHeadroom {
+			t.Errorf("%+v: the window is %d", test, limit)
+		}
+	}
+}
+
 func TestDroppedBatchReturnsItsCredit(t *testing.T) {
 	gate := newStalledGate()
 	gate.ReleaseBatch(gate.now, gate.fillFirmQueue(0, "")[0].ID)

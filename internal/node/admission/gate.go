@@ -171,6 +171,8 @@ type Commit struct {
 	QuorumDelay time.Duration
 	// AreLinksSlow is the result of broadcast.Service.AreLinksSlow.
 	AreLinksSlow bool
+	// WasHeightLight is the result of mempool.Mempool.WasHeightLight.
+	WasHeightLight bool
 }
 
 // HandleCommit releases the admitted batches of a block, adapts the windows and refills them. It returns the released
@@ -207,7 +209,7 @@ func (g *Gate) HandleCommit(now time.Duration, commit Commit) (committed, refuse
 
 // newBlockSample leaves out repeated batches, so that an entry node cannot take a firm's window by bundling them again.
 func newBlockSample(commit *Commit, duration time.Duration) blockSample {
-	sample, executed := blockSample{duration: duration, workByRoute: map[route]types.Work{}}, commit.Executed
+	sample, executed := blockSample{duration: duration, isLight: commit.WasHeightLight && !commit.AreLinksSlow, workByRoute: map[route]types.Work{}}, commit.Executed
 	for _, slice := range commit.Block.Slices {
 		for _, bundle := range slice.Bundles {
 			var work types.Work

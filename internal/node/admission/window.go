@@ -26,7 +26,7 @@ const (
 	congestedBlockCount = 6
 	// minHeightTime keeps the target delay of a chain with short intervals above the fixed costs of a height.
 	minHeightTime = time.Second
-	// After lightBlockCount blocks with at most half the work of the largest recent one, work does not explain slow heights.
+	// After lightBlockCount blocks that are light, or have at most half the work of the largest recent one, work does not explain slow heights.
 	lightBlockCount = 3
 )
 
@@ -137,7 +137,7 @@ func (w *window) updateUnloadedHeightTime() {
 		peakWork = max(peakWork, sample.work)
 	}
 	latest := w.rates.getLatestSamples(lightBlockCount)
-	if len(latest) == lightBlockCount && !slices.ContainsFunc(latest, func(sample blockSample) bool { return 2*sample.work > peakWork }) {
+	if len(latest) == lightBlockCount && !slices.ContainsFunc(latest, func(sample blockSample) bool { return !sample.isLight && 2*sample.work > peakWork }) {
 		w.unloadedHeightTime = latest[0].duration
 	}
 	for _, sample := range latest {

@@ -31,6 +31,8 @@ type Config struct {
 	GetQuorumDelay func() time.Duration
 	// AreLinksSlow, if set, is broadcast.Service.AreLinksSlow.
 	AreLinksSlow func() bool
+	// WasHeightLight, if set, is mempool.Mempool.WasHeightLight.
+	WasHeightLight func() bool
 	// GetElapsedTime returns the time since its argument. It defaults to time.Since.
 	GetElapsedTime func(time.Time) time.Duration
 }
@@ -119,7 +121,7 @@ func (b *Bundler) followCommits(height types.Height) {
 func (b *Bundler) handleCommit(block *history.Block) {
 	commit := admission.Commit{
 		Block: block.Block, Executed: block.Results.GetBatches(), Parameters: &b.config.State.GetView().Parameters, QuorumDelay: b.config.GetQuorumDelay(),
-		AreLinksSlow: b.areLinksSlow(),
+		AreLinksSlow: b.areLinksSlow(), WasHeightLight: b.config.WasHeightLight != nil && b.config.WasHeightLight(),
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -24,6 +24,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		FetchAttestations: n.referenceService.FetchAttestations,
 		SubmitBundle:      n.replica.Mempool.SubmitBundle,
 		AreLinksSlow:      n.replica.Broadcast.AreLinksSlow,
+		WasHeightLight:    n.replica.Mempool.WasHeightLight,
 	})
 	defer batchBundler.Close()
 	n.handover.bundler.Store(batchBundler)

@@ -140,6 +140,7 @@ func (c *Cluster) handleCommit(observer *Node, result *chain.Result, certificate
 	}
 	_, observer.refusedBatches = observer.gate.HandleCommit(c.GetTime(), admission.Commit{
 		Block: result.Block, Executed: result.Results.GetBatches(), Parameters: &result.NextView.Parameters, AreLinksSlow: observer.Broadcast.AreLinksSlow(),
+		WasHeightLight: observer.Mempool.WasHeightLight(),
 	})
 	c.scheduleBundling(observer)
 	if c.keepsBacklog {
