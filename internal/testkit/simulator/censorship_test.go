@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -66,5 +67,33 @@ func TestCensorOfABatchThatArrivedAfterTheOfferPassLosesItsTurns(t *testing.T) {
 		if err := checkCensorAfterSlowDecision(t, batchLead, 1600*time.Millisecond-batchLead); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// The faulty validators abstain, so the complaint needs every honest one. A faulty parent has kept the batch from one of them.
+func TestCensorLosesItsTurnsAlthoughOneVoterLacksTheBatch(t *testing.T) {
+	for _, starvedCount := range []int{0, 1} {
+		runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+			for !s.findNextProposer(s.view).isByzantine {
+				s.enterHeight(s.height + 1)
+			}
+			s.adversary.strategy.proposalRate = 0
+			s.enterHeight(s.height + 1)
+			bundle := s.workload.newBatch(s.commits.tip - 1)
+			for _, holder := range s.honest[starvedCount:] {
+				s.showBundle(holder, bundle)
+			}
+			s.runFor(s.view.Parameters.GetBlockInterval())
+			s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+			var violation error
+			if !s.isDemotedAfterTurn() {
+				violation = fmt.Errorf("the censor is not demoted, with starvedCount = %d", starvedCount)
+			}
+			if starvedCount > 0 {
+				knownissue.ExpectFailure(t, "starved-voter-lets-censor-escape", violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
+		})
 	}
 }
