@@ -17,6 +17,8 @@ type Anchor struct {
 	isGenesis bool
 	// origin has the genesis validators of a checkpoint with a block.
 	origin *Anchor
+	// branches is nil unless WithCachedBranches has set it.
+	branches *branchCache
 }
 
 // NewGenesisAnchor trusts a valid genesis.

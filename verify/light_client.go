@@ -42,6 +42,13 @@ func (a *Anchor) NewLightClient() *LightClient {
 // FollowEpochProofs returns a light client for the branch that proofs describe. They are
 // ascending. Those before the anchor's epoch are skipped.
 func (a *Anchor) FollowEpochProofs(proofs []*types.EpochProof) (*LightClient, error) {
+	if a.branches != nil && len(proofs) >= minCachedProofs {
+		return a.branches.followOnce(proofs, a.followEpochProofs)
+	}
+	return a.followEpochProofs(proofs)
+}
+
+func (a *Anchor) followEpochProofs(proofs []*types.EpochProof) (*LightClient, error) {
 	client := a.NewLightClient()
 	for index, proof := range proofs {
 		height := proof.Header.Context.Height

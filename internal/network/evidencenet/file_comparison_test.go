@@ -308,3 +308,35 @@ func TestForgedCommitOfAnExpiredHeightIsFoundBeforeManyLaterEpochProofs(t *testi
 		}
 	}
 }
+
+func TestLargeForkProofIsVerifiedAfterTheStart(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	first, second := forgeCommitsBehindEpochProofs(cluster, 600)
+	cluster.addForgedHandovers(1, &first, &second)
+	cluster.submitProofs(0, &first, &second)
+	cluster.nodes[0].process.Stop()
+	cluster.nodes[0].disk = cluster.nodes[0].disk.CrashLosingUnsynced()
+	cluster.start(0)
+	service := cluster.nodes[0].Evidence
+	if verifiedCount, forkCount := len(service.ListForkProofs()), service.GetStatus().ForkCount; verifiedCount > 0 || forkCount != 1 {
+		t.Errorf("the start has verified %d proofs and counts %d, expected 0 and 1", verifiedCount, forkCount)
+	}
+	if cluster.expectForkAlarm(0); service.GetStatus().ForkCount != 1 {
+		t.Errorf("the node counts %d proofs, expected 1", service.GetStatus().ForkCount)
+	}
+}
+
+func TestLongListOfEpochProofsIsFollowedOnceAndAChangedOneAgain(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	file, _ := forgeCommitsBehindEpochProofs(cluster, 100)
+	anchor := cluster.nodes[0].LightClient.GetAnchor().WithCachedBranches()
+	first := modelchain.Must(anchor.FollowEpochProofs(file.EpochProofs))
+	copied := modelchain.Must(verify.DecodeProofFile(file.Encode())).EpochProofs
+	if second := modelchain.Must(anchor.FollowEpochProofs(copied)); second != first {
+		t.Error("an equal list was followed again")
+	}
+	copied[50].Commit.Signature[0] ^= 1
+	if _, err := anchor.FollowEpochProofs(copied); err == nil {
+		t.Error("a list with an invalid signature was accepted")
+	}
+}

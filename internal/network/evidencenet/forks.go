@@ -3,6 +3,7 @@ package evidencenet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -17,6 +18,9 @@ import (
 // maxForkProofs bounds the stored fork proofs. Only a quorum can produce one.
 const maxForkProofs = 256
 
+// maxStartProofBytes of stored proofs are verified before the node starts, and the others afterwards. Their forger chooses their size.
+const maxStartProofBytes = 1 << 20
+
 // forkStore keeps one evidence file for each height and class of fork that the node was shown. The
 // alarm stays raised, across restarts, until an operator moves the files away.
 type forkStore struct {
@@ -24,7 +28,7 @@ type forkStore struct {
 	directory string
 	// unsaved holds the proofs whose write has failed.
 	unsaved []*verifiedFile
-	// damagedPaths holds the unusable files. Each still shows that there was a fork.
+	// damagedPaths holds the unusable files, with false for those that still await their verification. Each shows that there was a fork.
 	damagedPaths map[string]bool
 	// fileCount counts proofs and damagedPaths.
 	fileCount atomic.Int64
@@ -61,7 +65,7 @@ func (f *forkStore) setProofs(proofs []*verifiedFile) {
 }
 
 func openForkStore(shared *environment, directory string) (*forkStore, error) {
-	fileSystem, anchor := shared.config.FS, shared.config.LightClient.GetAnchor()
+	fileSystem := shared.config.FS
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -70,23 +74,62 @@ func openForkStore(shared *environment, directory string) (*forkStore, error) {
 		return nil, err
 	}
 	forks := &forkStore{environment: shared, directory: directory, damagedPaths: map[string]bool{}}
+	remainingBytes := int64(maxStartProofBytes)
 	for _, name := range names {
 		if filepath.Ext(name) != ".json" {
 			continue
 		}
 		path := filepath.Join(directory, name)
-		proof, err := readForkProof(fileSystem, path, anchor)
-		if err != nil {
-			forks.damagedPaths[path] = true
+		if file, err := vfs.OpenReader(fileSystem, path); err == nil {
+			remainingBytes -= file.Size()
+			file.Close()
+		}
+		if remainingBytes < 0 {
+			forks.damagedPaths[path] = false
 			forks.setProofs(forks.list())
-			shared.logger.Error("FORK ALARM: this node held proof of conflicting certificates, which is now damaged", "path", path)
-			shared.reportDamage(fmt.Errorf("fork proof %s: %w", path, err))
 			continue
 		}
-		forks.add(proof)
-		shared.logger.Error("FORK ALARM: this node holds proof of conflicting certificates", "path", path)
+		proof, err := readForkProof(fileSystem, path, shared.anchor)
+		forks.addStoredProof(path, proof, err)
 	}
 	return forks, nil
+}
+
+// addStoredProof takes the result of readForkProof.
+func (f *forkStore) addStoredProof(path string, proof *verifiedFile, err error) {
+	if f.damagedPaths[path] = true; err != nil {
+		f.setProofs(f.list())
+		f.logger.Error("FORK ALARM: this node held proof of conflicting certificates, which is now damaged", "path", path)
+		f.reportDamage(fmt.Errorf("fork proof %s: %w", path, err))
+		return
+	}
+	delete(f.damagedPaths, path)
+	f.add(proof)
+	f.logger.Error("FORK ALARM: this node holds proof of conflicting certificates", "path", path)
+}
+
+func (f *forkStore) isUnverified(path string) bool {
+	isDamaged, isListed := f.damagedPaths[path]
+	return isListed && !isDamaged
+}
+
+// verifyNextForkProof reads the files that the start has left out, one at a time.
+func (s *Service) verifyNextForkProof() {
+	paths := slices.Sorted(maps.Keys(s.forks.damagedPaths))
+	index := slices.IndexFunc(paths, s.forks.isUnverified)
+	if index < 0 {
+		return
+	}
+	var proof *verifiedFile
+	var err error
+	s.config.Loop.RunInBackground(func() { proof, err = readForkProof(s.config.FS, paths[index], s.anchor) }, func() {
+		if s.forks.isUnverified(paths[index]) { // A new proof may have replaced the file.
+			s.forks.addStoredProof(paths[index], proof, err)
+			s.admitForkProofs(s.getSection())
+			s.updateGauges()
+		}
+		s.verifyNextForkProof()
+	})
 }
 
 func readForkProof(fileSystem vfs.FS, path string, anchor *verify.Anchor) (*verifiedFile, error) {
@@ -229,7 +272,7 @@ func (s *Service) admitForkProofs(section *evidence.Section) {
 func (s *Service) raiseForkAlarm(proof *verifiedFile) {
 	verdict, path := &proof.verdict, ""
 	weaker := s.forks.findProof(verdict)
-	if weaker != nil && (s.isConclusive(weaker) || !s.isConclusive(proof)) {
+	if (weaker != nil || s.forks.isUnverified(s.forks.getPath(verdict))) && (s.isConclusive(weaker) || !s.isConclusive(proof)) {
 		return
 	}
 	if weaker != nil || s.forks.makeRoom(proof) {

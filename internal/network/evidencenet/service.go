@@ -101,7 +101,8 @@ type Service struct {
 // store's tip.
 func New(config Config) (*Service, error) {
 	service := &Service{environment: &environment{
-		config: config, scheme: config.LightClient.GetAnchor().GetScheme(), anchor: config.LightClient.GetAnchor().WithCachingScheme(), pool: evidence.NewPool(),
+		config: config, scheme: config.LightClient.GetAnchor().GetScheme(), anchor: config.LightClient.GetAnchor().WithCachingScheme().WithCachedBranches(),
+		pool:   evidence.NewPool(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
 	}}
@@ -128,6 +129,7 @@ func New(config Config) (*Service, error) {
 		service.announceNewEvidence()
 		service.pollHistory()
 		service.auditCommittedLog(1)
+		service.verifyNextForkProof()
 	})
 	return service, nil
 }
