@@ -57,7 +57,7 @@ needs several answers. So `CheckReferences` takes *payee terms*: a hash of the d
 The tables already find every lookalike by its fingerprint, and read the outcome to confirm it, so no stored format changes. The reference window has no such key, so the node waits for its index.
 A node of 0.5.0 answers such a query for the identical reference only, so [its "unused" does not count](bugs/old-node-ignores-payee-terms.md). The reference file of a predecessor chain has no such key either.
 
-The gateway looks up only after a refusal or a conflict, so that an ordinary message pays for no further round trip.
+The gateway looks up only after a refusal or a conflict, and before a return, so that an ordinary message pays for no further round trip.
 
 ## The end of a file
 

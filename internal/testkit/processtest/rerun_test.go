@@ -148,7 +148,8 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 	c := startConsortium(t)
 	c.stopNodes("v003") // Every acknowledgement now needs both founders.
 	c.runOnline(0, "account set-default 201 --firm firm01")
-	c.submitRows(0, "", "101,301,1,USD,INV-1", "101,301,2,USD,12345", "101,default,3,USD,000777,firm01", "101,default,4,USD,Müller-7,firm01", "101,201,6,USD,Büro-2")
+	c.submitRows(0, "", "101,301,1,USD,INV-1", "101,301,2,USD,12345", "101,default,3,USD,000777,firm01", "101,default,4,USD,Müller-7,firm01", "101,201,6,USD,Büro-2",
+		"101,default,1,USD,FEE,firm01", "101,default,1,USD,FEE part 2,firm01")
 	writeTrade := func(names string) string {
 		return writeTemporaryFile(t, "trade.csv", "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n"+names+",102,201,5,USD\n\n")
 	}
@@ -156,6 +157,8 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 		c.runOnline(3, "trade post %s --firm firm00 --deadline 1h", writeTrade(fmt.Sprint("SELL", index, ",", tradeID, ",firm01")))
 		c.runOnline(0, "trade post %s --firm firm01 --deadline 1h", writeTrade(fmt.Sprint("BUY", index, ",", tradeID, ",firm00")))
 	}
+	c.runOnline(3, "trade post %s --firm firm01 --deadline 1h", writeTrade("FIRST,FX-9,firm00"))
+	c.runOnline(0, "trade post %s --firm firm00 --deadline 1h", writeTrade("Zweite-Seité,FX-9,firm01"))
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	height := c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
@@ -172,10 +175,12 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 	}
 	expectText(t, submitRows(2, "101,default,4,USD,MULLER-7,firm01"), "a lookalike of MULLER-7", "of an earlier chain")
 	expectText(t, submitRows(2, "101,default,6,USD,PAID Buro-2,firm01"), "of an earlier chain")
+	expectText(t, submitRows(2, "102,default,5,USD,Zweite-Seite,firm01"), "of an earlier chain")
+	submitRows(0, "101,default,1,USD,FEE part 3,firm01")
 	expectText(t, runCommand(t, 2, "trade post %s --deadline 1h --config %s", writeTrade("AGAIN,FX-7 done,firm01"), configPath), `has made of "FX-7"`, "of an earlier chain")
 	runCommand(t, 3, "trade post %s --deadline 1h --config %s", writeTrade("NEXT,FX-7-C,firm01"), configPath)
 	submitRows(0, "101,301,10,USD,PAID INV-1\n101,301,2,USD,12346\n101,default,3,USD,778,firm01\n101,202,20,USD,777")
-	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999949.00")
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999946.00")
 }
 
 func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
@@ -205,6 +210,10 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	expectText(t, c.submitRows(1, "", "101,default,11,USD,post-9,firm01"), `is a lookalike of "POST-9"`)
 	expectText(t, c.submitRows(1, "", "101,default,12,USD,open-9,firm01"), `is a lookalike of "OPEN-9"`)
 	expectText(t, c.submitRows(2, "", "101,default,11,USD,PAID post-9,firm01"), `has made of "POST-9"`)
+	c.submitRows(0, "", "101,301,99,USD,456")
+	for _, payee := range []string{"201,5,USD,PAID 456", "default,5,USD,PAID 456,firm01"} {
+		expectText(t, c.submitRows(2, "", "101,"+payee), `has made of "000456"`)
+	}
 	c.submitRows(0, "--dry-run", "101,default,13,USD,open-9,firm01")
 	c.submitRows(0, "", "101,default,6,USD,789,firm01") // Its lookalike paid another firm.
 	c.submitRows(0, "--dry-run", "101,default,8,USD,PAID INV-333,firm01")

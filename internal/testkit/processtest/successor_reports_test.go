@@ -62,11 +62,22 @@ func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
 	c, sample := startMessageChain(t)
 	c.stopNodes("v003")
 	c.runOnline(0, "transfer submit %s", gatewaySamplePath)
+	formatReturn := func(id string) string {
+		return strings.NewReplacer("pacs.009.001.08", "pacs.004.001.10", "FICdtTrf", "PmtRtr", "CdtTrfTxInf", "TxInf", "<PmtId>", "<RtrId>"+id+"</RtrId>", "</PmtId>", "",
+			"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(sample)
+	}
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn("Ret-1")))
 	c.runOnline(0, "account set-default 202 --firm firm01")
+	startGateway(t, c.Directory, "firm00").expectAnswer(gatewayMessagesPath, formatReturn("RET-1"), "AM05", "lookalike")
 	height := c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
 	genesisPath, _ := c.foundSuccessor("--height " + height)
-	g := startConfiguredGateway(t, "--config", c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2]))
+	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
+	g := startConfiguredGateway(t, "--config", configPath)
+	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", writeTemporaryFile(t, "return.xml", formatReturn("RET-1")), configPath), "of an earlier chain")
+	g.expectAnswer(gatewayMessagesPath, formatReturn("RET-1"), "400 Bad", "earlier chain")
+	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-1"), "<TxSts>ACCC<")
+	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-2"), "<TxSts>ACCC<")
 	const terms = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt><InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>`
 	for _, message := range []string{sample, formatStatusRequest(formatOriginal(gatewaySampleUETR, terms))} {
 		g.expectAnswer(gatewayMessagesPath, message, "<TxSts>ACCC<")

@@ -77,8 +77,8 @@ type referenceCollector struct {
 }
 
 type expiredRow struct {
-	query types.ReferenceQuery
-	use   referencefile.Use
+	transfer types.Transfer
+	use      referencefile.Use
 }
 
 func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
@@ -179,22 +179,28 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 	}
 	for index, outcome := range results.GetOutcomes() {
 		if status, isExported := c.getExportedStatus(outcome); isExported {
-			use := newUse(index, status)
-			c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), use)
-			if status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
-				c.builders[outcome.Firm].AddPayeeKeys(&outcome.Transfer, c.owners[outcome.Transfer.Credit], use)
+			if use := newUse(index, status); outcome.Kind == types.TransferOutcome {
+				c.addTransfer(outcome.Firm, &outcome.Transfer, use)
+			} else {
+				c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), use)
 			}
 		}
 	}
 	for index, row := range results.GetPendingRows() {
 		if post := (firmReference{row.Firm, row.GetReference()}); !c.isOpen(post) && !c.isSkipped(post.firm, post.reference) {
-			c.expiredRows[post] = append(c.expiredRows[post], expiredRow{row.GetReferenceQuery(), newUse(index, types.StatusExpired)})
+			c.expiredRows[post] = append(c.expiredRows[post], expiredRow{row.Transfer, newUse(index, types.StatusExpired)})
 		}
 	}
 	for index, outcome := range results.GetResolutions() {
 		c.addEnd(outcome, newUse(index, outcome.Status))
 	}
 	return nil
+}
+
+func (c *referenceCollector) addTransfer(firm types.FirmID, transfer *types.Transfer, use referencefile.Use) {
+	if c.builders[firm].Add(transfer.GetReferenceQuery(), use); use.Status == types.StatusSettled {
+		c.builders[firm].AddPayeeKeys(transfer, c.owners[transfer.Credit], use)
+	}
 }
 
 // isOpen reports whether an open instruction holds the reference. The successor drops it, so its firm needs the reference again.
@@ -224,7 +230,7 @@ func (c *referenceCollector) addEnd(resolution *types.Outcome, use referencefile
 	key := firmReference{resolution.Firm, resolution.GetReference()}
 	if resolution.Kind == types.ReferenceOutcome { // The legs of a trade's second side have no outcomes under its reference.
 		for _, row := range c.expiredRows[key] {
-			c.builders[key.firm].Add(row.query, use)
+			c.addTransfer(key.firm, &row.transfer, use)
 		}
 	}
 	_, isRow := c.waitingRows[key]
@@ -243,7 +249,7 @@ func (c *referenceCollector) addExpiredRows() {
 	})
 	for _, group := range groups {
 		for _, row := range c.expiredRows[group] {
-			c.builders[group.firm].Add(row.query, row.use)
+			c.addTransfer(group.firm, &row.transfer, row.use)
 		}
 	}
 }

@@ -20,7 +20,8 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
 		return message.ListTransfers(directory, g.getDefaultDeadline())
 	})
-	if isBadRequest(err) {
+	// A lookalike of an RtrId is no conflict if it credited an earlier default account, so a return needs the lookup first.
+	if isBadRequest(err) || (err == nil && message.IsReturn()) {
 		transfers, err = g.restoreTransfers(ctx, message)
 	}
 	if err != nil {
@@ -65,7 +66,7 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 		return nil, newBadRequestError("%w", err)
 	}
 	for index := range payments {
-		payments[index].IgnoresLookalikes = true
+		payments[index].IgnoresLookalikes = !message.IsReturn()
 	}
 	if err := firstuse.RestoreAccounts(ctx, g.Client, g.Firm, payments); err != nil {
 		return nil, fmt.Errorf("look up earlier payments: %w", err)
@@ -74,6 +75,9 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 	for index, payment := range payments {
 		if payment.NameErr != nil {
 			return nil, newBadRequestError("line %d: %w", message.Transactions[index].Line, payment.NameErr)
+		}
+		if earlier := g.Client.FindPredecessorPayment(g.Firm, &payment.Transfer, message.IsReturn()); earlier != nil && earlier.HasSamePayee && earlier.Reference != payment.Reference {
+			return nil, newBadRequestError("line %d: a return of that amount with a lookalike of this RtrId has settled on an earlier chain", message.Transactions[index].Line)
 		}
 		if err := cmp.Or(payment.LookupErr, g.checkOwnership(ctx, payment.Debit)); err != nil {
 			return nil, err

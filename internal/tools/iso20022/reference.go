@@ -24,6 +24,9 @@ func getReturnReference(uetr, returnID string) string {
 	return uetr + "#" + hex.EncodeToString(digest[:])[:maxVerbatimIDLength]
 }
 
+// IsReturn reports whether m is a pacs.004.
+func (m *Message) IsReturn() bool { return strings.HasPrefix(m.Definition, returnType) }
+
 // ListReturnIDs returns the RtrId of each return of the payment message m, by reference.
 func (m *Message) ListReturnIDs() map[string]string {
 	ids := map[string]string{}

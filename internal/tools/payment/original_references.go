@@ -28,7 +28,7 @@ func (h *historyCheck) findTypedText(reference string) (text string, getReferenc
 func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm string, row *tablefile.TransferRow) []string {
 	text, _ := h.findTypedText(row.Reference)
 	originals := finder.ListOriginals(text)
-	if row.HasDefaultCredit && h.file.message == nil && h.client.HasPredecessorUses(firm) {
+	if row.HasDefaultCredit && text != "" && h.client.HasPredecessorUses(firm) {
 		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
 	}
 	return originals
@@ -135,7 +135,7 @@ func findRelatedUses(ctx context.Context, c *client.Client, firm string, queries
 		return nil, err
 	}
 	var usedIndexes []int
-	var probeLists [][]types.Transfer
+	var probeLists, ownProbes [][]types.Transfer
 	for index := range queries {
 		if isUsed[index] {
 			var probes []types.Transfer
@@ -144,16 +144,19 @@ func findRelatedUses(ctx context.Context, c *client.Client, firm string, queries
 				probes = append(probes, listQueries(terms, []string{queries[index].Reference + " "})...)
 			}
 			usedIndexes, probeLists = append(usedIndexes, index), append(probeLists, probes)
+			ownProbes = append(ownProbes, listQueries(queries[index], []string{queries[index].Reference + " "}))
 		}
 	}
-	isRelated, err := findAnyUses(ctx, c, firm, probeLists)
+	isRelated, err := findAnyUses(ctx, c, firm, slices.Concat(probeLists, ownProbes))
 	if err != nil {
 		return nil, err
 	}
 	var relatedIndexes []int
 	var relatedQueries []types.Transfer
 	for offset, index := range usedIndexes {
-		if isRelated[offset] || len(probeLists[offset]) == 0 {
+		if isRelated[len(probeLists)+offset] { // The same spelling, which may have other terms, must not hide that use.
+			relatedIndexes, relatedQueries = append(relatedIndexes, index), append(relatedQueries, ownProbes[offset][0])
+		} else if isRelated[offset] || len(probeLists[offset]) == 0 {
 			relatedIndexes, relatedQueries = append(relatedIndexes, index), append(relatedQueries, queries[index])
 		}
 	}
@@ -247,9 +250,7 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 	}
 	for index := 0; index < len(suspects) && err == nil; index++ {
 		switch suspect, earlier := suspects[index], &earlierUses[index]; {
-		case isExempt[index] || slices.ContainsFunc(exemptions[index], func(query types.Transfer) bool {
-			return h.client.FindPredecessorPayment(firm, &query, false) != nil
-		}):
+		case isExempt[index] || h.isExemptOnPredecessor(firm, suspect.row, exemptions[index]):
 		case earlier.Err != nil:
 			h.recordErrors(suspect.row, nil, fmt.Errorf("an earlier payment may have the original of this reference: %w", earlier.Err))
 		case isPost[index]:
@@ -262,6 +263,15 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		}
 	}
 	return err
+}
+
+// isExemptOnPredecessor reports whether one of exemptions has paid the payee of row on an earlier chain.
+// The row's own reference counts only with its own terms, for which the SDK refuses it.
+func (h *historyCheck) isExemptOnPredecessor(firm string, row *tablefile.TransferRow, exemptions []types.Transfer) bool {
+	return slices.ContainsFunc(exemptions, func(query types.Transfer) bool {
+		paid := h.client.FindPredecessorPayment(firm, &query, row.HasDefaultCredit && query.Reference != row.Reference)
+		return paid != nil && (paid.HasSameTerms || paid.HasSamePayee)
+	})
 }
 
 // findLiveLeg returns the leg of the post earlier that is the payment of row, and has settled or still may, or nil.
