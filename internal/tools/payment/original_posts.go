@@ -164,11 +164,12 @@ func (p *postCheck) findEarlierUses(ctx context.Context, originals []postOrigina
 	if err != nil {
 		return nil, err
 	}
-	indexes, isFound := slices.Sorted(maps.Keys(uses)), make([]bool, len(originals))
-	results := make([]client.Result, len(indexes))
-	for resultIndex, index := range indexes {
-		results[resultIndex] = uses[index]
+	var indexes []int
+	var results []client.Result
+	for _, index := range slices.Sorted(maps.Keys(uses)) {
+		indexes, results = append(indexes, slices.Repeat([]int{index}, len(uses[index]))...), append(results, uses[index]...)
 	}
+	isFound := make([]bool, len(originals))
 	if err := p.client.FindEnds(ctx, results); err != nil {
 		return nil, err
 	}

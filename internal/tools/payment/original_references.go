@@ -128,8 +128,9 @@ func findAnyUses(ctx context.Context, c *client.Client, firm string, queryLists 
 }
 
 // findRelatedUses is FindFirstUses, by index of queries. It omits a use that has the terms of none of listTerms(index), unless that is empty.
-// The index decides that, so an unrelated payment needs no receipt, which a node may have only in its archive.
-func findRelatedUses(ctx context.Context, c *client.Client, firm string, queries []types.Transfer, listTerms func(index int) []types.Transfer) (map[int]client.Result, error) {
+// A query can have two uses: the identical reference, and a lookalike with its terms, which that would hide.
+// The index decides, so an unrelated payment needs no receipt, which a node may have only in its archive.
+func findRelatedUses(ctx context.Context, c *client.Client, firm string, queries []types.Transfer, listTerms func(index int) []types.Transfer) (map[int][]client.Result, error) {
 	isUsed, err := c.CheckUses(ctx, firm, queries)
 	if err != nil {
 		return nil, err
@@ -154,16 +155,19 @@ func findRelatedUses(ctx context.Context, c *client.Client, firm string, queries
 	var relatedIndexes []int
 	var relatedQueries []types.Transfer
 	for offset, index := range usedIndexes {
-		if isRelated[len(probeLists)+offset] { // The same spelling, which may have other terms, must not hide that use.
+		if isRelated[len(probeLists)+offset] {
 			relatedIndexes, relatedQueries = append(relatedIndexes, index), append(relatedQueries, ownProbes[offset][0])
-		} else if isRelated[offset] || len(probeLists[offset]) == 0 {
+		}
+		if isRelated[offset] || len(probeLists[offset]) == 0 {
 			relatedIndexes, relatedQueries = append(relatedIndexes, index), append(relatedQueries, queries[index])
 		}
 	}
 	results, err := c.FindFirstUses(ctx, firm, relatedQueries)
-	uses := make(map[int]client.Result, len(results))
+	uses := make(map[int][]client.Result, len(results))
 	for offset, result := range results {
-		uses[relatedIndexes[offset]] = result
+		if others := uses[relatedIndexes[offset]]; len(others) == 0 || getPosition(&others[0]) != getPosition(&result) {
+			uses[relatedIndexes[offset]] = append(others, result)
+		}
 	}
 	return uses, err
 }
@@ -188,7 +192,7 @@ func (h *historyCheck) isListed(row *tablefile.TransferRow, reference string) bo
 }
 
 // findOriginalUses returns the related uses by index of queries, and the accounts that their comparison with candidates needs.
-func (h *historyCheck) findOriginalUses(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) (map[int]client.Result, map[types.AccountID]client.AccountDetails, error) {
+func (h *historyCheck) findOriginalUses(ctx context.Context, firm string, queries []types.Transfer, candidates []suspectRow) (map[int][]client.Result, map[types.AccountID]client.AccountDetails, error) {
 	uses, err := findRelatedUses(ctx, h.client, firm, queries, func(index int) []types.Transfer {
 		if h.file.message != nil || candidates[index].row.HasDefaultCredit {
 			return nil // Its accounts may have changed.
@@ -199,8 +203,10 @@ func (h *historyCheck) findOriginalUses(ctx context.Context, firm string, querie
 		return nil, nil, err
 	}
 	var accountIDs []types.AccountID
-	for index, use := range uses {
-		accountIDs = append(accountIDs, new(h.file.newPayment(candidates[index].row)).ListUndecidedAccounts(use.GetOutcome())...)
+	for index, results := range uses {
+		for _, use := range results {
+			accountIDs = append(accountIDs, new(h.file.newPayment(candidates[index].row)).ListUndecidedAccounts(use.GetOutcome())...)
+		}
 	}
 	accounts, err := h.client.LookUpAccounts(ctx, accountIDs)
 	return uses, accounts, err
@@ -228,13 +234,10 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		exemptions = append(exemptions, listQueries(new(h.file.newPayment(suspect.row)).GetQuery(), references))
 	}
 	for index, candidate := range candidates {
-		// A file that has both payments lists two, of which a crash may have left one unsent.
-		use := uses[index]
-		switch first := use.GetOutcome(); {
-		case use.Err != nil,
-			first != nil && first.Action != nil && !h.isListed(candidate.row, first.GetReference()),
-			first != nil && new(h.file.newPayment(candidate.row)).Matches(first, accounts) && !h.listPayments()[getPaymentKey(&first.Transfer)]:
-			addSuspect(candidate, use)
+		for _, use := range uses[index] {
+			if h.mayBeOriginal(&use, candidate.row, accounts) {
+				addSuspect(candidate, use)
+			}
 		}
 		if earlier := h.findPredecessorPayment(firm, candidate.row, queries[index].Reference); earlier != nil {
 			addSuspect(suspectRow{candidate.row, candidate.original, earlier}, client.Result{Status: client.StatusSettled, Height: earlier.Height, Index: earlier.Index})
@@ -263,6 +266,13 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		}
 	}
 	return err
+}
+
+// mayBeOriginal reports whether use can be the payment of row. A file that has both payments lists two, of which a crash may have left one unsent.
+func (h *historyCheck) mayBeOriginal(use *client.Result, row *tablefile.TransferRow, accounts map[types.AccountID]client.AccountDetails) bool {
+	first := use.GetOutcome()
+	return use.Err != nil || (first != nil && first.Action != nil && !h.isListed(row, first.GetReference())) ||
+		(first != nil && new(h.file.newPayment(row)).Matches(first, accounts) && !h.listPayments()[getPaymentKey(&first.Transfer)])
 }
 
 // isExemptOnPredecessor reports whether one of exemptions has paid the payee of row on an earlier chain.
