@@ -59,6 +59,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Recovery after an outage](outage-recovery.md): credit, the audit of parents, and one budget for repairs
 - [Credit by peak rates, and pacing at the entry node](credit-and-pacing.md): the window without a fixed point, slow uplinks, and the first block of an overload
 - [Saturation and recovery on the reference cluster](saturation-on-the-cluster.md): what validators wait for, late proposers, and the data path under a backlog
+- [The limits, revisited](limits-revisited.md): which collapses and slow cases still show after the fixes for slow links, and what those fixes cost
 - [Overload on real processes](overload-on-real-processes.md): floods, slow links and slow machines
 - [Shares by weight](weighted-shares.md). Continued in [attacks-at-saturation](attacks-at-saturation.md)
 - [Attacks and bursts on a saturated machine](attacks-at-saturation.md)

@@ -124,7 +124,7 @@ from second 40 to 70, against 2,322 before: no collapse, but the backlog hardly 
 
 - **No case meets the quiet firm's 2.5 s,** and these runs cannot tell the cost of the larger credit from the machine's other load. On slow links the first height of an overload still loses one or two rounds.
 - **Slow links can still decay.** The run of `links/all5` with the default timeout fell to about 3,000 a second for a minute, and 46,670 rows timed out. It was not traced. Moves to foreign entry nodes are the suspect, but
-  SDK variants that move less had 129 and 138% beside the 153% above.
+  SDK variants that move less had 129 and 138% beside the 153% above. It was [traced and fixed later](bugs/slow-links-decay-under-overload.md).
 - **Slow machines** were not traced, and noisy callers were not tried after an outage.
 
 ## A test that needed the first block's overshoot

@@ -2,7 +2,7 @@
 
 **Open.** Found by `benchmarks/overload.sh`; the target is a p99 of 2.5 s.
 
-**Symptom.** On uplinks of 10 Mbit/s, a quiet firm's slowest row of each second takes 2.6 to 3.7 s at the start of an overload, and 1.2 to 2.8 s later. With a quarter of the power on slow machines its p99 is 3.3 to 4.7 s.
+**Symptom.** On uplinks of 10 Mbit/s, a quiet firm's slowest row of each second takes 2.6 to 3.7 s at the start of an overload, and 1.2 to 2.8 s later. One benchmark run had a p99 of 6.7 s. With a quarter of the power on slow machines its p99 is 3.3 to 4.7 s.
 
 **Cause.** Every firm has its cold window, and nobody knows the capacity. An uplink counts as slow only after about 300 ms. By then its sockets hold a second of bundles, the votes wait behind them,
 and the proposer has named bundles that the other sites must pull. Most runs lose one to three rounds there.

@@ -15,7 +15,10 @@ Six validators with 32.7% of the power are paused at second 8, and restarted at 
 | p99 of each run, s | Claims of slow links |
 |---|---|
 | Before: 7.5, and 3.0 with the SDK of 0.5.0 | In both |
-| After: 4.4; 3.6 | In neither |
-| 0.5.0: 3.3; 17.1 | |
+| After: 4.4; 3.6, and with later changes 5.6; 1.9 | In neither of the first two; the others were not read |
+| 0.5.0, alternating: 3.3; 17.1; 12.0; 7.9 | |
+
+The two earlier suspects did not show. During the pause, the voters received 0.7 to 1.1 times the blocks' bytes down the trees with either release, and 0.3 to 0.5 times from entry nodes, against 0.4 to 0.7 with 0.5.0.
+Nodes of 0.5.0 with the new SDK had 3.5 s in one run. The runs vary widely, and 200 validators were not run again, so this may not be the whole cause there.
 
 **Tests.** `TestPausedPeersAreNoEvidenceOfASlowUplink`, `TestOnlyASocketThatSendsNothingIsStalled` and `TestQueueTimeCountsTheWaitForTheLinkAndNotForTheWriter`.
