@@ -92,7 +92,10 @@ func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.R
 		if isUsed && outcome.Status == types.StatusPending && query.Terms != types.ActionTerms {
 			isUsed, err = t.hasPendingRow(ctx, probable.Position, query)
 		} else if isUsed {
-			isUsed = t.mayPayPayee(query, outcome) && (!query.HasPayeeTerms() || outcome.Status.IsAccepted() || outcome.Status.IsInterim())
+			isUsed = t.mayPayPayee(query, outcome) && (!query.HasPayeeTerms() || outcome.Status == types.StatusSettled || outcome.Status.IsInterim())
+		}
+		if isUsed && query.HasPayeeTerms() && outcome.Status.IsInterim() {
+			isUsed, err = t.maySettle(ctx, firm, outcome.GetReference())
 		}
 		if err != nil || index == maxCandidates {
 			return Use{Position: probable.Position, IsUnconfirmed: true}
@@ -112,6 +115,19 @@ func (t *Tables) mayPayPayee(query types.ReferenceQuery, row *types.Outcome) boo
 	}
 	account, isFound := t.config.State.GetAccount(row.Transfer.Credit)
 	return isFound && account.Firm == query.GetPayee()
+}
+
+// maySettle is false if the instruction that the firm has opened under reference has ended without a settlement.
+func (t *Tables) maySettle(ctx context.Context, firm types.FirmID, reference string) (bool, error) {
+	ends, _, err := t.FindResolutions(ctx, firm, []string{reference}, nil)
+	if err != nil || ends[0].Height == 0 {
+		return true, err
+	}
+	if ends[0].IsUnconfirmed {
+		return true, ErrUnavailable
+	}
+	end := t.config.History.ReadRows(ctx, []types.Position{ends[0].Position})[0]
+	return end.Outcome.Status == types.StatusSettled, end.Err
 }
 
 // hasPendingRow reports whether the post at position has a row with the terms of query, which its outcome does not show.

@@ -214,11 +214,13 @@ func TestRerunIgnoresAChangeOfDefaultAccounts(t *testing.T) {
 	for _, payee := range []string{"201,5,USD,PAID 456", "default,5,USD,PAID 456,firm01"} {
 		expectText(t, c.submitRows(2, "", "101,"+payee), `has made of "000456"`)
 	}
-	// A cancelled lookalike comes first, and must not hide the identical original.
+	// A cancelled lookalike comes first, and must not hide the original.
 	c.submitRows(3, "--queue --deadline 1h", "102,201,1000001,USD,big-1")
 	c.runOnline(0, "instruction cancel big-1 --firm firm00")
 	c.submitRows(3, "--queue --deadline 1h", "102,202,1000001,USD,BIG-1")
-	expectText(t, c.submitRows(2, "", "102,default,1000001,USD,PAID BIG-1,firm01"), `has made of "BIG-1"`)
+	for _, reference := range []string{"PAID BIG-1", "PAID Big-1"} {
+		expectText(t, c.submitRows(2, "", "102,default,1000001,USD,"+reference+",firm01"), `has made of "BIG-1"`)
+	}
 	c.submitRows(0, "--dry-run", "101,default,13,USD,open-9,firm01")
 	c.submitRows(0, "", "101,default,6,USD,789,firm01") // Its lookalike paid another firm.
 	c.submitRows(0, "--dry-run", "101,default,8,USD,PAID INV-333,firm01")
