@@ -131,3 +131,12 @@ Their batches had reached the fake chain after its window of 320 ms. The chain n
 
 Another model found it as strict: the old and the new test each fail 10 of 10 runs if the SDK believes the first refusal, or the third.
 Both pass if a refusal does not wait for the index to reach `requiredHeight`, which guards against another submission of the row. So do the client's other tests of refusals and windows.
+
+## Two tests of storage
+
+A model that did not write these changes compared them by reading.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `TestDiskWithoutSpaceForCopiesIsPruned` | The disk has a seventh of a log file free instead of a sixteenth | It was an expected failure. The space now holds only the prune records, which the reserve provides; it asserts that pruning succeeds and frees two fifths |
+| `TestMarkOfRelease050IsToldFromItsCopies` | Its plain copy gets a new lock file | Weaker. A copy that is made within 2 s of its marked block, beside the old lock file, now passes: [a power loss leaves an original like that](bugs/power-loss-makes-legacy-mark-a-copy.md) |

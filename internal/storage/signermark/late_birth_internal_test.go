@@ -24,6 +24,18 @@ func TestLegacyMarkAfterABlockFromBeforeAnOutageIsNoCopy(t *testing.T) {
 	}
 }
 
+// The quorum returns half a minute after this validator. A restore in place leaves the same metadata.
+func TestLegacyMarkThatWaitedForTheQuorumIsNoCopy(t *testing.T) {
+	blockTime := time.Unix(1_800_000_000, 0)
+	origin := Origin{BirthTime: blockTime.Add(time.Minute), modificationTime: blockTime.Add(90 * time.Second), lockTime: blockTime.Add(-time.Hour)}
+	earlier := &consensus.VotingState{Position: consensus.Position{Height: 9, Round: 1}, ParentTime: types.NewTime(blockTime.Add(-time.Second))}
+	var violation error
+	if origin.isCopy(0, &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(blockTime)}, earlier) {
+		violation = errors.New("the original file counts as a copy")
+	}
+	knownissue.ExpectFailure(t, "original-legacy-mark-counts-as-copy", violation)
+}
+
 func TestLateLegacyMarkIsACopyBesideANewLockOrLogFile(t *testing.T) {
 	directory := t.TempDir()
 	path, dataLockPath, logPath := filepath.Join(directory, "signer.mark"), filepath.Join(directory, "LOCK"), filepath.Join(directory, "segment")
