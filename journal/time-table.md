@@ -120,3 +120,16 @@ One firm alone had 100,000 rows or 28,000 signatures a second, in one run each. 
 | µs of a validator for a transfer | 4.9; 3.2; 3.4 | 3.3; 3.4; 3.5 |
 
 That is no gain. The changes help where machines differ or links matter, and a transfer costs no less than before.
+
+## The main job after the fixes of 85a04dce
+
+`benchmarks/one-machine.sh steady` ran 200 validators at 15,000 transfers a second for 60 s on 32 cores, with the seeds 1 to 3. The commits alternated, beside light test runs. Every row was answered, the model agreed, and no round was lost.
+
+| | 0.5.0 | 85a04dce |
+|---|---|---|
+| p50, ms | 809; 789; 817 | 820; 826; 823 |
+| p99, ms | 1336; 1300; 1330 | 1346; 1354; 1339 |
+| µs of a validator for a transfer | 5.37; 5.45; 5.33 | 5.91; 5.88; 5.86 |
+| Largest validator, MB | 294; 288; 288 | 310; 310; 324 |
+
+The p99 is 9 to 54 ms higher in each pair. Which of the fixes costs that is untraced.

@@ -2,12 +2,14 @@ package processtest
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -77,6 +79,11 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 		g.expectAnswer(gatewayMessagesPath, formatPayeeRequest("CCCCDEFF"), "<TxSts>PDNG<", "is addressed to")
 		g.expectAnswer(gatewayMessagesPath, formatPayeeRequest("BBBBUS33"), "<TxSts>ACCC<")
 	}
+	var violation error
+	if answer, _ := second.sendRequest(gatewayMessagesPath, formatMessageRequest(sharedUETR, "MSG-1")); strings.Contains(answer, "<TxSts>ACCC<") {
+		violation = errors.New("a request without the payee gets ACCC from the gateway that has seen the unpaid message")
+	}
+	knownissue.ExpectFailure(t, "reused-message-id-gets-other-status", violation)
 }
 
 func TestRequestAfterServiceUnavailableGetsNoOtherPayment(t *testing.T) {
