@@ -46,7 +46,7 @@ func restartLibrary(module *pkcs11.Ctx) (isRestarted bool, err error) {
 type loginState struct {
 	// The mutex is held during a login.
 	sync.Mutex
-	refusedPIN string
+	refusedPINs []string
 }
 
 var loginStates sync.Map

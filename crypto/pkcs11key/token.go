@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/miekg/pkcs11"
@@ -147,7 +148,7 @@ func (k *tokenKey) openSession() error {
 	return k.logIn(slot, pin)
 }
 
-// logIn sends no PIN that the token in slot has last refused, for whichever key, because a token locks itself after a few failed logins.
+// logIn sends no PIN that the token in slot has refused since its last login, for whichever key, because a token locks itself after a few failed logins.
 func (k *tokenKey) logIn(slot uint, pin string) error {
 	info, err := k.module.GetTokenInfo(slot)
 	if err != nil {
@@ -156,14 +157,17 @@ func (k *tokenKey) logIn(slot uint, pin string) error {
 	state := getLoginState(info.ManufacturerID, info.SerialNumber, info.Label)
 	state.Lock()
 	defer state.Unlock()
-	if pin == state.refusedPIN {
+	if slices.Contains(state.refusedPINs, pin) {
 		return errUnusablePIN
 	}
 	if err = k.module.Login(k.session, pkcs11.CKU_USER, pin); err == nil || errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
+		if err == nil {
+			state.refusedPINs = nil // The token has reset its count of failures.
+		}
 		return nil
 	}
 	if errors.Is(err, pkcs11.Error(pkcs11.CKR_PIN_INCORRECT)) {
-		state.refusedPIN = pin
+		state.refusedPINs = append(state.refusedPINs, pin)
 	}
 	return fmt.Errorf("log in: %w", err)
 }

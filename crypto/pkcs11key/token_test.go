@@ -52,7 +52,10 @@ func TestKeySignsAfterItsSessionEnds(t *testing.T) {
 	for _, step := range []struct {
 		key                *crypto.Ed25519PrivateKey
 		pin, expectedError string
-	}{{key, "123456", ""}, {key, "111111", "CKR_PIN_INCORRECT"}, {key, "111111", "refused it before"}, {secondKey, "111111", "refused it before"}, {key, "123456", ""}} {
+	}{
+		{key, "123456", ""}, {key, "111111", "CKR_PIN_INCORRECT"}, {key, "111111", "refused it before"}, {secondKey, "111111", "refused it before"},
+		{secondKey, "222222", "CKR_PIN_INCORRECT"}, {key, "111111", "refused it before"}, {key, "123456", ""},
+	} {
 		if err := module.CloseAllSessions(slot); err != nil {
 			t.Fatal(err)
 		}

@@ -72,6 +72,16 @@ func TestUnreadableBlockLeavesOnlyItsProbableDuplicateUnknown(t *testing.T) {
 	_, err := callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: firm, Reference: paid.Reference}, token)
 	expectErrorCode(t, err, codeHistoryUnavailable)
 
+	// Every lookalike is a candidate for payee terms, so only the receipt of the identical reference would decide.
+	byPayee := newRowWithFields(0, 1, 5, "", types.OptionalFields{CreditFirm: new(types.FirmID(1))})
+	request = &zuvarov1.CheckReferencesRequest{Firm: firm, References: []string{paid.Reference}, Terms: []uint64{byPayee.GetPayeeTerms()}}
+	if used := chaintest.Must(callMethod(node.ledger.CheckReferences, request, token)).UsedReferences; len(used) != 1 || !used[0].IsUnconfirmed {
+		t.Errorf("the uses of the identical reference are %v, expected an unconfirmed one", used)
+	}
+	request.References[0] = "123"
+	_, err = callMethod(node.ledger.CheckReferences, request, token)
+	expectErrorCode(t, err, codeNodeBehind)
+
 	repeat, valid := node.SignTransfers(0, height, paid), node.SignTransfers(0, height, otherPayment)
 	stream := node.openStream(newSubmitRequest(repeat, valid))
 	if result := stream.receiveResults(1)[0]; result.BatchIndex != 0 || result.Error.GetCode() != codeHistoryUnavailable || len(result.FirstOutcomes) != 1 {

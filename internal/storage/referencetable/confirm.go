@@ -21,6 +21,13 @@ type Use struct {
 	types.Position
 	// IsUnconfirmed says that the outcome probably answers the query, but could not be read. The row is neither known to be used nor unused.
 	IsUnconfirmed bool
+	// MayHideUse says that the outcome is unconfirmed, and that its receipt cannot decide the query: every lookalike is a
+	// candidate for payee terms, so a later one may be the use.
+	MayHideUse bool
+}
+
+func newUnconfirmedUse(query types.ReferenceQuery, probable candidate) Use {
+	return Use{Position: probable.Position, IsUnconfirmed: true, MayHideUse: query.HasPayeeTerms() && !probable.isSpellingEqual}
 }
 
 // ArchiveWaiter runs wait, which waits for the archive and uses little CPU. A caller releases its scheduling slot there.
@@ -35,7 +42,7 @@ func (t *Tables) ConfirmUses(ctx context.Context, found *Candidates, waitForArch
 		if position, isFound := t.config.State.FindReference(found.firm, found.queries[index]); isFound && position == list[0].Position && !found.isForEnds {
 			uses[index].Position = position
 		} else if slices.ContainsFunc(list, func(probable candidate) bool { return probable.Height <= prunedHeight }) {
-			uses[index], archivedIndexes = Use{Position: list[0].Position, IsUnconfirmed: true}, append(archivedIndexes, index)
+			uses[index], archivedIndexes = newUnconfirmedUse(found.queries[index], list[0]), append(archivedIndexes, index)
 		} else {
 			localIndexes = append(localIndexes, index)
 		}
@@ -73,13 +80,16 @@ func (t *Tables) readUses(ctx context.Context, found *Candidates, queryIndexes [
 		}
 	}
 	rows := t.config.History.ReadRows(ctx, positions)
+	ends := t.readEnds(ctx, found.firm, listInterimLookalikes(found, queryIndexes, rows))
 	for _, index := range queryIndexes {
 		list := found.byQuery[index]
-		uses[index], rows = t.selectUse(ctx, found.firm, found.queries[index], list, rows[:len(list)]), rows[len(list):]
+		uses[index], rows = t.selectUse(ctx, found.firm, found.queries[index], list, rows[:len(list)], ends), rows[len(list):]
 	}
 }
 
-func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.ReferenceQuery, list []candidate, rows []history.Row) (lookalike Use) {
+func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.ReferenceQuery, list []candidate, rows []history.Row,
+	ends map[string]history.Row,
+) (lookalike Use) {
 	for index, probable := range list {
 		if lookalike.Height != 0 && !probable.isSpellingEqual && lookalike.Compare(probable.Position) <= 0 {
 			return lookalike
@@ -94,11 +104,13 @@ func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.R
 		} else if isUsed {
 			isUsed = t.mayPayPayee(query, outcome) && (!query.HasPayeeTerms() || outcome.Status == types.StatusSettled || outcome.Status.IsInterim())
 		}
-		if isUsed && query.HasPayeeTerms() && outcome.Status.IsInterim() {
-			isUsed, err = t.maySettle(ctx, firm, outcome.GetReference())
+		if isUsed && query.HasPayeeTerms() {
+			if end, hasEnded := ends[outcome.GetReference()]; hasEnded {
+				isUsed, err = end.Outcome.Status == types.StatusSettled, end.Err
+			}
 		}
 		if err != nil || index == maxCandidates {
-			return Use{Position: probable.Position, IsUnconfirmed: true}
+			return newUnconfirmedUse(query, probable)
 		}
 		if isUsed && (lookalike.Height == 0 || probable.Compare(lookalike.Position) < 0) {
 			lookalike.Position = probable.Position
@@ -117,17 +129,43 @@ func (t *Tables) mayPayPayee(query types.ReferenceQuery, row *types.Outcome) boo
 	return isFound && account.Firm == query.GetPayee()
 }
 
-// maySettle is false if the instruction that the firm has opened under reference has ended without a settlement.
-func (t *Tables) maySettle(ctx context.Context, firm types.FirmID, reference string) (bool, error) {
-	ends, _, err := t.FindResolutions(ctx, firm, []string{reference}, nil)
-	if err != nil || ends[0].Height == 0 {
-		return true, err
+// listInterimLookalikes returns the references of the instructions among rows that are lookalikes of a query with payee terms.
+// rows has the candidates of the queries at queryIndexes, in order.
+func listInterimLookalikes(found *Candidates, queryIndexes []int, rows []history.Row) (references []string) {
+	for _, index := range queryIndexes {
+		query, count := found.queries[index], len(found.byQuery[index])
+		for offset := 0; offset < count && query.HasPayeeTerms(); offset++ {
+			outcome := &rows[offset].Outcome
+			if rows[offset].Err == nil && outcome.Firm == found.firm && outcome.Status.IsInterim() && outcome.GetReference() != query.Reference {
+				references = append(references, outcome.GetReference())
+			}
+		}
+		rows = rows[count:]
 	}
-	if ends[0].IsUnconfirmed {
-		return true, ErrUnavailable
+	return references
+}
+
+// readEnds returns the end, or the error of its lookup, for each of the firm's instructions under references that may have one.
+func (t *Tables) readEnds(ctx context.Context, firm types.FirmID, references []string) map[string]history.Row {
+	if len(references) == 0 {
+		return nil
 	}
-	end := t.config.History.ReadRows(ctx, []types.Position{ends[0].Position})[0]
-	return end.Outcome.Status == types.StatusSettled, end.Err
+	uses, _, err := t.FindResolutions(ctx, firm, references, nil)
+	ends := make(map[string]history.Row, len(references))
+	var positions []types.Position
+	var endedReferences []string
+	for index, reference := range references {
+		switch {
+		case err != nil || uses[index].IsUnconfirmed:
+			ends[reference] = history.Row{Err: ErrUnavailable}
+		case uses[index].Height != 0:
+			positions, endedReferences = append(positions, uses[index].Position), append(endedReferences, reference)
+		}
+	}
+	for index, end := range t.config.History.ReadRows(ctx, positions) {
+		ends[endedReferences[index]] = end
+	}
+	return ends
 }
 
 // hasPendingRow reports whether the post at position has a row with the terms of query, which its outcome does not show.
