@@ -140,3 +140,5 @@ A model that did not write these changes compared them by reading.
 |---|---|---|
 | `TestDiskWithoutSpaceForCopiesIsPruned` | The disk has a seventh of a log file free instead of a sixteenth | It was an expected failure. The space now holds only the prune records, which the reserve provides; it asserts that pruning succeeds and frees two fifths |
 | `TestMarkOfRelease050IsToldFromItsCopies` | Its plain copy gets a new lock file | Weaker. A copy that is made within 2 s of its marked block, beside the old lock file, now passes: [a power loss leaves an original like that](bugs/power-loss-makes-legacy-mark-a-copy.md) |
+
+`TestFilesOfEveryReleaseStillOpen` required two exported entries for each old one. A settled transfer now has [a third, for its payee](bugs/successor-pays-default-lookalike-twice.md); the count is still exact.

@@ -261,6 +261,7 @@ func (f formatFixture) checkReferenceFile(name, stored, exported string) {
 		f.t.Errorf("the export of %s has the reference of the pending group", name)
 	}
 	pendingPosition, keptEntryCount := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(pendingUse.Height)), pendingUse.Index), 0
+	settledTransferCount := 0
 	for entry := range slices.Chunk([]byte(stored[1:]), entrySize) {
 		if hasPendingUse && bytes.HasSuffix(entry[:entrySize-1], pendingPosition) {
 			continue
@@ -268,6 +269,9 @@ func (f formatFixture) checkReferenceFile(name, stored, exported string) {
 		keptEntryCount++
 		applied := append(slices.Clone(entry[:entrySize-1]), byte(types.StatusApplied))
 		isSettled := types.Status(entry[entrySize-1]) == types.StatusSettled
+		if isSettled && strings.Contains(exported, string(entry)) {
+			settledTransferCount++
+		}
 		if !strings.Contains(exported, string(entry)) && (!isSettled || !strings.Contains(exported, string(applied))) {
 			f.t.Errorf("the export of %s lacks the entry %x", name, entry)
 		}
@@ -278,8 +282,8 @@ func (f formatFixture) checkReferenceFile(name, stored, exported string) {
 			f.t.Errorf("the export of %s has the use %+v for the transfer %q, expected %+v", name, actual, reference, expected)
 		}
 	}
-	if stored[0] == 1 && len(exported)-1 != 2*keptEntryCount*entrySize {
-		f.t.Errorf("the export of %s has %d bytes, expected two entries for each in the %d stored bytes", name, len(exported), len(stored))
+	if stored[0] == 1 && len(exported)-1 != (2*keptEntryCount+settledTransferCount)*entrySize {
+		f.t.Errorf("the export of %s has %d bytes, expected two entries for each in the %d stored bytes, and one for the payee of a settled transfer", name, len(exported), len(stored))
 	}
 }
 
