@@ -162,6 +162,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Deterministic simulation](simulator.md)
 - [Checking a fault run from outside](black-box-checking.md)
 - [Fault runs on separate machines](fault-runs.md)
+- [The release check of 0.6.0](release-check-0.6.0.md)
 - [The release check of 0.5.0](release-check.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [The time of the quick tests and of CI](test-time.md)
