@@ -50,6 +50,10 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 	// The two messages of sharedUETR reach different gateways and have one MsgId.
 	sharedUETR := gatewaySampleUETR[:24] + "000000000001"
 	sharedSample := strings.Replace(sample, gatewaySampleUETR, sharedUETR, 1)
+	// The second message of lostUETR reaches only a gateway that is killed in the outage.
+	killed, lostUETR := startConfiguredGateway(t, flags...), gatewaySampleUETR[:24]+"000000000002"
+	lostSample := strings.Replace(sample, gatewaySampleUETR, lostUETR, 1)
+	killed.waitForAnswer(lostSample, "<TxSts>ACCC<")
 	first.waitForAnswer(sample, "<TxSts>ACCC<")
 	second.waitForAnswer(sharedSample, "<TxSts>ACCC<")
 
@@ -64,9 +68,20 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 	sendUnanswered(first, strings.NewReplacer("MSG-1", "OTHER", "BBBBUS33", "CCCCDEFF").Replace(sample))
 	sendUnanswered(first, sharedSample)
 	sendUnanswered(second, strings.ReplaceAll(sharedSample, "BBBBUS33", "CCCCDEFF"))
+	sendUnanswered(killed, strings.ReplaceAll(lostSample, "BBBBUS33", "CCCCDEFF"))
+	killed.killProcess()
 	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v002", "v003"))
 
+	// The gateway that has seen the message knows it from its first answer on, and the others once it has reached the ledger.
+	waitUntil(t, "the request is refused", func() bool {
+		answer, _ := second.sendRequest(gatewayMessagesPath, formatMessageRequest(sharedUETR, "MSG-1"))
+		if strings.Contains(answer, "<TxSts>ACCC<") {
+			t.Fatalf("the gateway that has seen the unpaid message answers %s", answer)
+		}
+		return strings.Contains(answer, "is rejected")
+	})
 	restarted := startGateway(t, c.Directory, "firm00")
+	restarted.waitForAnswer(formatMessageRequest(sharedUETR, "MSG-1"), "is rejected")
 	const amount = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt>`
 	formatPayeeRequest := func(bic string) string {
 		return formatStatusRequest(formatOriginal(sharedUETR, formatMessageID("MSG-1")+amount+"<InstdAgt><FinInstnId><BICFI>"+bic+"</BICFI></FinInstnId></InstdAgt>"))
@@ -80,8 +95,8 @@ func TestUnansweredResendHidesNoOtherUnansweredMessage(t *testing.T) {
 		g.expectAnswer(gatewayMessagesPath, formatPayeeRequest("BBBBUS33"), "<TxSts>ACCC<")
 	}
 	var violation error
-	if answer, _ := second.sendRequest(gatewayMessagesPath, formatMessageRequest(sharedUETR, "MSG-1")); strings.Contains(answer, "<TxSts>ACCC<") {
-		violation = errors.New("a request without the payee gets ACCC from the gateway that has seen the unpaid message")
+	if answer, _ := restarted.sendRequest(gatewayMessagesPath, formatMessageRequest(lostUETR, "MSG-1")); strings.Contains(answer, "<TxSts>ACCC<") {
+		violation = errors.New("a request without the payee gets ACCC after the gateway that had seen the unpaid message was killed")
 	}
 	knownissue.ExpectFailure(t, "reused-message-id-gets-other-status", violation)
 }

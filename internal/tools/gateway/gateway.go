@@ -1,5 +1,5 @@
 // Package gateway serves a firm's back office over HTTP, in ISO 20022 and in plain JSON. It signs, fails over and
-// verifies receipts through the SDK, and keeps no state: a payment's identity is its reference on the ledger.
+// verifies receipts through the SDK, and stores nothing: a payment's identity is its reference on the ledger.
 package gateway
 
 import (
@@ -70,6 +70,8 @@ type gateway struct {
 	keyProbe  keyProbe
 	directory directoryCache
 	recorder  *iso20022.Recorder
+	// unresolvedMessageCount is not 0 while resolveTransactions runs.
+	unresolvedMessageCount atomic.Uint64
 	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 )
+
+// resolveInterval is the pause between two lookups of transactions that had no result.
+const resolveInterval = time.Second
 
 func newTooLargeError(maxBytes int64) error {
 	return &requestError{http.StatusRequestEntityTooLarge, fmt.Errorf("the body exceeds the limit of %d bytes", maxBytes)}
@@ -59,7 +63,11 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 			answer.body = message.EncodeResolution(g.cancelPayments(ctx, payments), time.Now())
 		}
 	case iso20022.PaymentPurpose:
+		finishMessage := g.recorder.TrackMessage(message)
 		results, err := g.settleMessage(ctx, message)
+		if finishMessage(results, isBadRequest(err)) && g.unresolvedMessageCount.Add(1) == 1 {
+			go g.resolveTransactions(context.WithoutCancel(ctx))
+		}
 		if err != nil {
 			g.metrics.recordFailure(err, len(message.Transactions))
 			return response{}, err
@@ -70,4 +78,19 @@ func (g *gateway) handleMessage(request *exchange) (response, error) {
 		answer.body = message.EncodeStatusReport(results, time.Now())
 	}
 	return answer, nil
+}
+
+// resolveTransactions runs until no transaction of an answered message lacks a result, and then resets unresolvedMessageCount.
+func (g *gateway) resolveTransactions(ctx context.Context) {
+	for g.Client.GetCloseCause() == nil {
+		time.Sleep(resolveInterval)
+		messageCount := g.unresolvedMessageCount.Load()
+		passCtx, cancel := context.WithTimeout(ctx, g.Timeout)
+		hasUnresolved := g.recorder.ResolveTransactions(passCtx, g.Firm, func() (*iso20022.Directory, error) {
+			return g.getDirectory(passCtx, time.Now().Add(-maxDirectoryAge))
+		})
+		if cancel(); !hasUnresolved && g.unresolvedMessageCount.CompareAndSwap(messageCount, 0) {
+			return
+		}
+	}
 }

@@ -38,18 +38,21 @@ func CheckReturnIdentity(transfer *types.Transfer, result client.Result) client.
 		"%w: another message has returned that amount without RtrId, with the status %s; if this is a further return, give it an RtrId", errUncertainIdentity, result.Status)}
 }
 
+// hasAmount takes an amount that matches decimalPattern.
+func hasAmount(used *types.Transfer, amount, currency string) bool {
+	stated, _ := new(big.Rat).SetString(amount)
+	actual, _ := new(big.Rat).SetString(used.Asset.FormatAmount(used.Amount))
+	return stated.Cmp(actual) == 0 && currency == getCurrency(used.Asset)
+}
+
 func (t *Transaction) compareRequest(used *types.Transfer, purpose Purpose) error {
 	_, isReturn := findUETR(t.Reference)
-	if t.amount != "" {
-		stated, _ := new(big.Rat).SetString(t.amount)
-		actual, _ := new(big.Rat).SetString(used.Asset.FormatAmount(used.Amount))
-		if stated.Cmp(actual) != 0 || t.currency != getCurrency(used.Asset) {
-			cause := client.ErrReferenceUsed
-			if isReturn { // The request may state the amount of the payment that was returned.
-				cause = errUncertainIdentity
-			}
-			return fmt.Errorf("%w: the request states %s %.20s, but the UETR was used for %s %s", cause, t.amount, t.currency, used.Asset.FormatAmount(used.Amount), used.Asset.GetCode())
+	if t.amount != "" && !hasAmount(used, t.amount, t.currency) {
+		cause := client.ErrReferenceUsed
+		if isReturn { // The request may state the amount of the payment that was returned.
+			cause = errUncertainIdentity
 		}
+		return fmt.Errorf("%w: the request states %s %.20s, but the UETR was used for %s %s", cause, t.amount, t.currency, used.Asset.FormatAmount(used.Amount), used.Asset.GetCode())
 	}
 	// A cover repeats its payment under another EndToEndId, so a difference proves no conflict.
 	fields := used.Options.GetFields()

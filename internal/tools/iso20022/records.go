@@ -16,7 +16,7 @@ import (
 const (
 	// termsRecord says that the transaction of a message had some accounts and amount.
 	termsRecord = "uetr-terms"
-	// conflictRecord says that the transaction of a message was rejected, because its UETR has other terms.
+	// conflictRecord says that the transaction of a message is rejected, because its UETR has other terms.
 	conflictRecord = "uetr-conflict"
 )
 
@@ -27,25 +27,26 @@ var recordAsset, _ = types.NewAsset("UETR", 0)
 type Recorder struct {
 	client *client.Client
 	// chainID is a part of each reference, so that a successor can store a record of its predecessor again.
-	chainID types.Hash
+	chainID    types.Hash
+	unresolved unresolvedSet
 }
 
 // NewRecorder returns the Recorder of the chain of c, which has genesis.
 func NewRecorder(c *client.Client, genesis *types.Genesis) *Recorder {
-	return &Recorder{client: c, chainID: genesis.GetChainID()}
+	return &Recorder{client: c, chainID: genesis.GetChainID(), unresolved: unresolvedSet{byID: map[transactionID]unresolvedTransaction{}}}
 }
 
-// newRecord returns the row that stores the record of kind for the MsgId of t, and the terms of transfer. It fails as
+// newRecord returns the row that stores the record of kind for id and the terms of transfer. It fails as
 // asset_mismatch, so no feed or statement has it. An action would need its own signature, and 72 times the work.
-func (r *Recorder) newRecord(kind string, t *Transaction, transfer *types.Transfer) types.Transfer {
-	digest := sha256.Sum256(fmt.Appendf(r.chainID[:], "%d/%d/%d\x00%s\x00%s", transfer.Debit, transfer.Credit, transfer.Amount, t.Reference, t.originalID))
+func (r *Recorder) newRecord(kind string, id transactionID, transfer *types.Transfer) types.Transfer {
+	digest := sha256.Sum256(fmt.Appendf(r.chainID[:], "%d/%d/%d\x00%s\x00%s", transfer.Debit, transfer.Credit, transfer.Amount, id.reference, id.messageID))
 	return types.Transfer{Debit: transfer.Debit, Credit: transfer.Debit, Amount: 1, Asset: recordAsset, Reference: fmt.Sprintf("%s/%x", kind, digest[:16])}
 }
 
 // NewTermsRecord returns the row to submit just before transfer, which is that of the payment t.
 // Without it, only a request that states the amount and the payee finds that payment.
 func (r *Recorder) NewTermsRecord(t *Transaction, transfer *types.Transfer) types.Transfer {
-	return r.newRecord(termsRecord, t, transfer)
+	return r.newRecord(termsRecord, t.getID(), transfer)
 }
 
 // SubmitRecords queues records, each of which its firm signs. waitForRecords returns once all are stored, or with the first failure.
@@ -86,11 +87,9 @@ func (r *Recorder) WriteConflictRecords(ctx context.Context, m *Message, directo
 	var records []client.Transfer
 	var indexes []int
 	for index := range results {
-		if conflict, isConflict := errors.AsType[*client.ConflictError](results[index].Err); isConflict && conflict.First.HasReceipt() {
-			if first := conflict.First.GetOutcome(); first.Action == nil {
-				record := r.newRecord(conflictRecord, &m.Transactions[index], &first.Transfer)
-				records, indexes = append(records, client.Transfer{Firm: directory.Firms[first.Firm].Name, Transfer: record}), append(indexes, index)
-			}
+		if first := findRejectingPayment(&results[index]); first != nil {
+			record := r.newRecord(conflictRecord, m.Transactions[index].getID(), &first.Transfer)
+			records, indexes = append(records, client.Transfer{Firm: directory.Firms[first.Firm].Name, Transfer: record}), append(indexes, index)
 		}
 	}
 	err := r.SubmitRecords(ctx, records)()

@@ -10,6 +10,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+const rejectedMessageCause = "a message with its OrgnlMsgId is rejected because its UETR was used"
+
 // FindPayments returns the result of the firm's payment that each transaction of the request m names. That is a refusal
 // unless the transaction is proven to have the amount and the payee of the payment that has its UETR: it states both,
 // or the ledger has a termsRecord of them for its MsgId. So a message that has left no trace gets no other one's result.
@@ -30,9 +32,11 @@ func (r *Recorder) FindPayments(ctx context.Context, m *Message, firm string, di
 			continue
 		} else if isProven, err := t.compareOutcome(used, m.Purpose, directory); err != nil {
 			refusePayment(payment, err)
+		} else if !isProven && r.unresolved.mayHaveOtherTerms(t, used, directory) { // It leaves the set only once its record is stored.
+			refuseUnprovenPayment(payment, rejectedMessageCause)
 		} else if !isProven {
 			unprovenIndexes = append(unprovenIndexes, index)
-			queries = append(queries, r.newRecord(termsRecord, t, &used.Transfer), r.newRecord(conflictRecord, t, &used.Transfer))
+			queries = append(queries, r.newRecord(termsRecord, t.getID(), &used.Transfer), r.newRecord(conflictRecord, t.getID(), &used.Transfer))
 		}
 	}
 	isRecorded, err := r.client.CheckUses(ctx, firm, queries)
@@ -41,7 +45,7 @@ func (r *Recorder) FindPayments(ctx context.Context, m *Message, firm string, di
 		case err != nil:
 			*payment = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("look up the message of OrgnlMsgId: %w", err)}
 		case isRecorded[2*offset+1]:
-			refuseUnprovenPayment(payment, "a message with its OrgnlMsgId was rejected because its UETR was used")
+			refuseUnprovenPayment(payment, rejectedMessageCause)
 		case !isRecorded[2*offset] || isPlaceholder(m.Transactions[index].originalID):
 			refuseUnprovenPayment(payment, "its OrgnlMsgId is missing, or is not known to have made the payment with its UETR")
 		}

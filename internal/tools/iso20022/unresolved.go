@@ -1,0 +1,177 @@
+package iso20022
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxUnresolvedCount transactions take about 70 MB. Each further one evicts a random one.
+const maxUnresolvedCount = 200_000
+
+// transactionID has all that a request needs to state of a transaction.
+type transactionID struct{ reference, messageID string }
+
+// statedTerms are the fields of a transaction that it can be rejected for.
+type statedTerms struct{ amount, currency, creditAgent string }
+
+type unresolvedTransaction struct {
+	statedTerms
+	messageHash types.Hash
+	// isAmbiguous says that transactions with different terms had the id.
+	isAmbiguous bool
+	// endTime is when a request last ended without its result, and lookupTime when the ledger is asked next. Both are zero until then.
+	endTime, lookupTime time.Time
+}
+
+// unresolvedSet has the transactions that were received, and have neither an outcome nor a conflictRecord. Such a transaction may
+// share its UETR and MsgId with another payment, and the ledger does not know that.
+type unresolvedSet struct {
+	mutex sync.Mutex
+	byID  map[transactionID]unresolvedTransaction
+}
+
+func (t *Transaction) getID() transactionID { return transactionID{t.Reference, t.originalID} }
+
+func (t *Transaction) getStatedTerms() statedTerms {
+	return statedTerms{t.amount, t.currency, t.creditAgent}
+}
+
+// isPaidBy reports whether used has the amount and the payee of every transaction that u stands for.
+func (u *unresolvedTransaction) isPaidBy(used *types.Outcome, directory *Directory) bool {
+	return !u.isAmbiguous && hasAmount(&used.Transfer, u.amount, u.currency) &&
+		(used.Transfer.Options.GetFields().MessageHash == u.messageHash || directory.isPayee(u.creditAgent, used))
+}
+
+// mayHaveOtherTerms reports whether an unresolved transaction with the id of the request t may differ from used.
+func (s *unresolvedSet) mayHaveOtherTerms(t *Transaction, used *types.Outcome, directory *Directory) bool {
+	s.mutex.Lock()
+	unresolved, isFound := s.byID[t.getID()]
+	s.mutex.Unlock()
+	return isFound && !unresolved.isPaidBy(used, directory)
+}
+
+// TrackMessage keeps the transactions of the payment message m in memory. The caller passes to finishMessage the results that
+// WriteConflictRecords has left, or nil, and whether m was refused as a whole. If that returns true, ResolveTransactions has work.
+func (r *Recorder) TrackMessage(m *Message) (finishMessage func(results []client.Result, isRefused bool) bool) {
+	s, isAdded := &r.unresolved, make([]bool, len(m.Transactions))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range m.Transactions {
+		t := &m.Transactions[index]
+		if known, isKnown := s.byID[t.getID()]; !isKnown {
+			s.addTransaction(t, m.hash)
+			isAdded[index] = true
+		} else if known.statedTerms != t.getStatedTerms() {
+			known.isAmbiguous = true
+			s.byID[t.getID().cloneID()] = known
+		}
+	}
+	return func(results []client.Result, isRefused bool) (hasUnresolved bool) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		now := time.Now()
+		for index := range m.Transactions {
+			t := &m.Transactions[index]
+			known, isKnown := s.byID[t.getID()]
+			isResolved := (isRefused && isAdded[index]) || (results != nil && (results[index].HasReceipt() || findRejectingPayment(&results[index]) != nil))
+			if isResolved && !known.isAmbiguous && known.statedTerms == t.getStatedTerms() {
+				delete(s.byID, t.getID())
+			} else if isKnown {
+				known.endTime, known.lookupTime, hasUnresolved = now, now, true
+				s.byID[t.getID().cloneID()] = known
+			}
+		}
+		return hasUnresolved
+	}
+}
+
+// cloneID returns a key that retains no text of a message.
+func (id transactionID) cloneID() transactionID {
+	return transactionID{strings.Clone(id.reference), strings.Clone(id.messageID)}
+}
+
+func (s *unresolvedSet) addTransaction(t *Transaction, messageHash types.Hash) {
+	if len(s.byID) >= maxUnresolvedCount {
+		for id := range s.byID {
+			delete(s.byID, id)
+			break
+		}
+	}
+	terms := statedTerms{strings.Clone(t.amount), strings.Clone(t.currency), strings.Clone(t.creditAgent)}
+	s.byID[t.getID().cloneID()] = unresolvedTransaction{statedTerms: terms, messageHash: messageHash}
+}
+
+// listDueTransactions returns as many as one message has of those whose lookupTime has passed.
+func (s *unresolvedSet) listDueTransactions() (ids []transactionID, due []unresolvedTransaction, hasUnresolved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for id, unresolved := range s.byID {
+		if unresolved.lookupTime.IsZero() {
+			continue
+		}
+		if hasUnresolved = true; unresolved.lookupTime.Before(now) {
+			if ids, due = append(ids, id), append(due, unresolved); len(ids) == maxTransactionCount {
+				break
+			}
+		}
+	}
+	return ids, due, hasUnresolved
+}
+
+// ResolveTransactions looks up some of the firm's transactions that had no result, and stores a conflictRecord for each whose UETR has
+// another payment, so that every gateway knows it. It pays nothing. An unused UETR is looked up again at doubling intervals.
+// A later call repeats what has failed. hasUnresolved is false if there was no such transaction.
+func (r *Recorder) ResolveTransactions(ctx context.Context, firm string, getDirectory func() (*Directory, error)) (hasUnresolved bool) {
+	s := &r.unresolved
+	ids, due, hasUnresolved := s.listDueTransactions()
+	if len(ids) == 0 {
+		return hasUnresolved
+	}
+	queries := make([]types.Transfer, len(ids))
+	for index, id := range ids {
+		queries[index].Reference = id.reference
+	}
+	directory, err := getDirectory()
+	if err != nil {
+		return true
+	}
+	uses, err := r.client.FindFirstUses(ctx, firm, queries)
+	if err != nil {
+		return true
+	}
+	var records []client.Transfer
+	for index, id := range ids {
+		if used := uses[index].GetOutcome(); used != nil && used.Action == nil && !due[index].isPaidBy(used, directory) {
+			records = append(records, client.Transfer{Firm: firm, Transfer: r.newRecord(conflictRecord, id, &used.Transfer)})
+		}
+	}
+	err = r.SubmitRecords(ctx, records)()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, id := range ids {
+		switch unresolved := due[index]; {
+		case s.byID[id] != unresolved: // A further message has changed it.
+		case err == nil && uses[index].HasReceipt():
+			delete(s.byID, id)
+		default:
+			unresolved.lookupTime = time.Now().Add(time.Since(unresolved.endTime))
+			s.byID[id] = unresolved
+		}
+	}
+	return true
+}
+
+// findRejectingPayment returns the outcome of the other payment that has the reference of result, or nil.
+func findRejectingPayment(result *client.Result) *types.Outcome {
+	if conflict, isConflict := errors.AsType[*client.ConflictError](result.Err); isConflict && conflict.First.HasReceipt() && conflict.First.GetOutcome().Action == nil {
+		return conflict.First.GetOutcome()
+	}
+	return nil
+}
