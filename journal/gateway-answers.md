@@ -51,7 +51,7 @@ Without any record that is impossible, unless requests are refused: the request 
 The row's reference is a hash of the chain id, the accounts, the amount, the payment's reference and the `MsgId`. It says what the message would pay, so it is true whether or not that executes,
 and a cover or a rebuilt message has its own. Its asset is one that no account holds. Such rows are half of a gateway's, so as many as it has accepted rows do not count towards a [failing firm](weighted-shares.md).
 
-A rejection keeps a record too, because a corrected message often has the first one's `MsgId`. The queue had also covered such a message while it had no result and its gateway lived; that is given up with the queue.
+A rejection keeps a record too, because a corrected message often has the first one's `MsgId`. The queue had also covered such a message while it had no result and its gateway lived; [a smaller set in memory](bugs/reused-message-id-gets-other-status.md) does that again.
 A predecessor's reference file has only a hash of a payment's terms, so no record can be derived on a successor, and a request there states both.
 
 Each transaction now takes two rows and two entries of the index. Messages of one payment, 2,000 a second for 13 s, with four validators on three cores of a machine with a load of 100, old and new alternately:
