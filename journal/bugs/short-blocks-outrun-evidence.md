@@ -15,4 +15,5 @@
 **What stays open** is `slow-witness-misses-twenty-heights`. In the same simulation, one-way delays up to 1 s kept the bound; 1.5 s took 21 heights, and 2.5 s took 31.
 At 2.5 s the first message alone takes 25 blocks of 100 ms, so no gossip can help, and only a slower chain can. That was tried with a cap of 10 s: the one distant validator, with a 3,000th
 of the power, then held the chain to 27 heights a minute. A faulty one can seem as distant as it likes, so any cap leaves a slower link, and no cap lets it stop the chain.
-The promise therefore counts from the arrival of that message: `TestOffenseOfASlowWitnessCommitsWithinTwentyHeightsOfItsArrival`.
+Until that message arrives, the quorum has the same inputs as in a run without the offense, so no rule for evidence can help.
+`TestOffenseOfASlowWitnessCommitsWithinTwentyHeights` is the expected failure, and `TestOffenseOfASlowWitnessCommitsWithinTwentyHeightsOfItsArrival` asserts what does hold.

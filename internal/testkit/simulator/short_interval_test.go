@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,6 +21,10 @@ func TestOffenseOfASlowWitnessCommitsWithinTwentyHeightsOfItsArrival(t *testing.
 	if err := checkOffenseOfDistantWitness(t, 2500*time.Millisecond, 25); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestOffenseOfASlowWitnessCommitsWithinTwentyHeights(t *testing.T) {
+	knownissue.ExpectFailure(t, "slow-witness-misses-twenty-heights", checkOffenseOfDistantWitness(t, 2500*time.Millisecond, 0))
 }
 
 func checkOffenseOfDistantWitness(t *testing.T, linkDelay time.Duration, transitHeights types.Height) error {
