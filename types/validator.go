@@ -1,6 +1,7 @@
 package types
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -116,10 +117,13 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 	names := make(map[string]bool, len(validators))
 	for index := range validators {
 		validator := &validators[index]
-		if err := validator.Validate(); err != nil {
-			return nil, err
+		previousIndex, isKept := previous.FindPublicKey(validator.PublicKey)
+		if !isKept || previous.validators[previousIndex] != *validator {
+			if err := validator.Validate(); err != nil {
+				return nil, err
+			}
 		}
-		if previousIndex, isKept := previous.FindPublicKey(validator.PublicKey); isKept {
+		if isKept {
 			set.keyLoaders[index] = previous.keyLoaders[previousIndex]
 		} else {
 			set.keyLoaders[index] = sync.OnceValues(validator.PublicKey.Decompress)
@@ -137,8 +141,19 @@ func newValidatorSet(validators []Validator, previous *ValidatorSet) (*Validator
 		}
 	}
 	set.getKeySum = sync.OnceValues(set.sumAllKeys)
-	set.hash = crypto.HashTagged("zuvaro/validators/v1", set.AppendTo(nil))
+	set.hash = set.computeHash()
 	return set, nil
+}
+
+// computeHash is the tagged hash of the canonical encoding, without a buffer for all of it.
+func (s *ValidatorSet) computeHash() Hash {
+	hasher := sha256.New()
+	buffer := codec.AppendList([]byte("zuvaro/validators/v1\x00"), s.validators, func(validator *Validator, buffer []byte) []byte {
+		hasher.Write(buffer)
+		return validator.AppendTo(buffer[:0])
+	})
+	hasher.Write(buffer)
+	return Hash(hasher.Sum(nil))
 }
 
 // GetCount returns the number of validators.

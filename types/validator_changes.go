@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
@@ -54,15 +55,10 @@ func (s *ValidatorSet) FindChanges(next *ValidatorSet) *ValidatorChanges {
 
 // ApplyChanges returns the structurally valid set that the changes of sequence, in their order, make of s. The two
 // share their decompressed keys.
-func (s *ValidatorSet) ApplyChanges(sequence ...*ValidatorChanges) (_ *ValidatorSet, err error) {
-	members := make([]*Validator, len(s.validators))
-	for index := range members {
-		members[index] = &s.validators[index]
-	}
-	for _, changes := range sequence {
-		if members, err = changes.applyTo(members); err != nil {
-			return nil, err
-		}
+func (s *ValidatorSet) ApplyChanges(sequence ...*ValidatorChanges) (*ValidatorSet, error) {
+	members, err := s.ListMembersAfter(sequence...)
+	if err != nil {
+		return nil, err
 	}
 	validators := make([]Validator, len(members))
 	for index, member := range members {
@@ -71,8 +67,26 @@ func (s *ValidatorSet) ApplyChanges(sequence ...*ValidatorChanges) (_ *Validator
 	return newValidatorSet(validators, s)
 }
 
-func (c *ValidatorChanges) applyTo(members []*Validator) ([]*Validator, error) {
-	validators := make([]*Validator, 0, len(members)+len(c.Inserted))
+// ListMembersAfter returns the validators of ApplyChanges, without validating, indexing or hashing them. The caller must not modify them.
+func (s *ValidatorSet) ListMembersAfter(sequence ...*ValidatorChanges) ([]*Validator, error) {
+	members := make([]*Validator, len(s.validators))
+	for index := range members {
+		members[index] = &s.validators[index]
+	}
+	var spare []*Validator
+	for _, changes := range sequence {
+		next, err := changes.applyTo(members, spare)
+		if err != nil {
+			return nil, err
+		}
+		members, spare = next, members
+	}
+	return members, nil
+}
+
+// applyTo overwrites buffer, which may be nil.
+func (c *ValidatorChanges) applyTo(members, buffer []*Validator) ([]*Validator, error) {
+	validators := slices.Grow(buffer[:0], len(members)+len(c.Inserted))
 	removed, inserted := c.Removed, c.Inserted
 	for oldIndex := 0; oldIndex <= len(members); oldIndex++ {
 		for ; len(inserted) > 0 && int(inserted[0].Index) == len(validators); inserted = inserted[1:] {
@@ -83,7 +97,14 @@ func (c *ValidatorChanges) applyTo(members []*Validator) ([]*Validator, error) {
 		case len(removed) > 0 && int(removed[0]) == oldIndex:
 			removed = removed[1:]
 		default:
-			validators = append(validators, members[oldIndex])
+			keptCount := len(members) - oldIndex
+			if len(removed) > 0 {
+				keptCount = min(keptCount, max(int(removed[0])-oldIndex, 1))
+			}
+			if len(inserted) > 0 {
+				keptCount = min(keptCount, max(int(inserted[0].Index)-len(validators), 1))
+			}
+			validators, oldIndex = append(validators, members[oldIndex:oldIndex+keptCount]...), oldIndex+keptCount-1
 		}
 	}
 	if len(removed)+len(inserted) > 0 {

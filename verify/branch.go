@@ -25,7 +25,8 @@ func (c *LightClient) NewBranch(context *types.Context, certificates ...types.Si
 	c.mutex.RLock()
 	for index, proof := range c.proofs {
 		branch.cutoffs = append(branch.cutoffs, &verifiedStatement{
-			SignedStatement: proof.Header.GetCommit(proof.Commit), validators: c.steps[index].validators, isOwnEpoch: true, context: &proof.Header.Context,
+			SignedStatement: proof.Header.GetCommit(proof.Commit), validators: c.steps[index].validators, isOwnEpoch: true, isCutoffCommit: true,
+			context: &proof.Header.Context,
 		})
 	}
 	c.mutex.RUnlock()
@@ -232,6 +233,10 @@ type strongestSearch struct {
 func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedStatement, higherBranch *Branch, higher *verifiedStatement) {
 	if lower.Height > higher.Height {
 		lowerBranch, lower, higherBranch, higher = higherBranch, higher, lowerBranch, lower
+	}
+	// No later pair is stronger, and after a fork of the sets every pair of cutoffs conflicts.
+	if s.best.result == CulpritsNamed && s.best.first.Height <= s.lastCommonHeight && lower.Height > s.lastCommonHeight {
+		return
 	}
 	pair := judgePair(lower, higher, s.length)
 	if pair.result == NoConflict || (s.file != nil && compareStrength(pair, s.best, s.lastCommonHeight) <= 0) {

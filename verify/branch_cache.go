@@ -23,7 +23,7 @@ type branchCache struct {
 }
 
 // WithCachedBranches returns a copy of the anchor that derives the validator sets of a long list of epoch proofs only once for the
-// files that repeat it. The caller must modify neither those proofs nor the light clients that its files return.
+// files that repeat it, and checks its signatures on several cores. The caller must modify neither those proofs nor the light clients that its files return.
 func (a *Anchor) WithCachedBranches() *Anchor {
 	caching := *a
 	caching.branches = new(branchCache)

@@ -3,6 +3,7 @@ package verify
 import (
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -12,12 +13,14 @@ type verifiedStatement struct {
 	validators *storedSet
 	// isOwnEpoch is set if validators was derived for the epoch of the statement's height.
 	isOwnEpoch bool
+	// isCutoffCommit is set for the commit of a followed epoch proof, which is a finality certificate.
+	isCutoffCommit bool
 	// context is the preimage of ContextHash, if it is known.
 	context *types.Context
 }
 
 func (s *verifiedStatement) isFinalityCertificate() bool {
-	return s.isOwnEpoch && IsFinalityCertificate(s.SignedStatement, s.validators.getSet())
+	return s.isCutoffCommit || (s.isOwnEpoch && IsFinalityCertificate(s.SignedStatement, s.validators.getSet()))
 }
 
 // hasOwnContext reports whether context, if it is known, is the preimage of ContextHash.
@@ -60,12 +63,7 @@ func judgePair(first, second *verifiedStatement, length types.EpochLength) judgm
 		conflict, isConflict = Conflict{Class: types.Lunatic, Height: lower.Height}, true
 	}
 	if conflict.IsAttributable() {
-		validators := lower.validators.getSet()
-		pair.culprits = Signers{validators, lower.Signers}.FindCommonSigners(Signers{higher.validators.getSet(), higher.Signers})
-		pair.totalPower = validators.GetTotalPower()
-		for _, index := range pair.culprits {
-			pair.culpritPower += validators.GetValidator(index).Power
-		}
+		pair.findCulprits(lower, higher)
 	}
 	isFinal := func() bool { return first.isFinalityCertificate() && second.isFinalityCertificate() }
 	switch {
@@ -77,6 +75,21 @@ func judgePair(first, second *verifiedStatement, length types.EpochLength) judgm
 		pair.result, pair.conflict = ForkUnattributed, Conflict{Class: types.BrokenParentLink, Height: first.Height}
 	}
 	return pair
+}
+
+// findCulprits is Signers.FindCommonSigners without whole sets, because a forger can supply thousands of conflicting pairs.
+func (j *judgment) findCulprits(lower, higher *verifiedStatement) {
+	higherKeys := map[crypto.BLSPublicKey]bool{}
+	for index, validator := range higher.validators.listMembers() {
+		if higher.Signers.Contains(index) {
+			higherKeys[validator.PublicKey] = true
+		}
+	}
+	for index, validator := range lower.validators.listMembers() {
+		if j.totalPower += validator.Power; lower.Signers.Contains(index) && higherKeys[validator.PublicKey] {
+			j.culprits, j.culpritPower = append(j.culprits, index), j.culpritPower+validator.Power
+		}
+	}
 }
 
 func (j judgment) newVerdict(anchor *Anchor) Verdict {

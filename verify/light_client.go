@@ -43,7 +43,7 @@ func (a *Anchor) NewLightClient() *LightClient {
 // ascending. Those before the anchor's epoch are skipped.
 func (a *Anchor) FollowEpochProofs(proofs []*types.EpochProof) (*LightClient, error) {
 	if a.branches != nil && len(proofs) >= minCachedProofs {
-		return a.branches.followOnce(proofs, a.followEpochProofs)
+		return a.branches.followOnce(proofs, a.followEpochProofsInParallel)
 	}
 	return a.followEpochProofs(proofs)
 }

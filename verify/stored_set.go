@@ -38,19 +38,37 @@ func (s *storedSet) storeSuccessor(next *types.ValidatorSet, changes *types.Vali
 	return newStoredSet(next)
 }
 
+// listChanges returns the last whole set up to s, and the changes that lead from it to s.
+func (s *storedSet) listChanges() (whole *types.ValidatorSet, sequence []*types.ValidatorChanges) {
+	for ; s.whole == nil; s = s.previous {
+		sequence = append(sequence, s.changes)
+	}
+	slices.Reverse(sequence)
+	return s.whole, sequence
+}
+
+func (s *storedSet) describeModification() string {
+	return fmt.Sprintf("the validator_changes that lead to set %s were modified after their verification", s.hash)
+}
+
 func (s *storedSet) getSet() *types.ValidatorSet {
 	if s.whole != nil {
 		return s.whole
 	}
-	var sequence []*types.ValidatorChanges
-	base := s
-	for ; base.whole == nil; base = base.previous {
-		sequence = append(sequence, base.changes)
-	}
-	slices.Reverse(sequence)
-	set, err := base.whole.ApplyChanges(sequence...)
+	whole, sequence := s.listChanges()
+	set, err := whole.ApplyChanges(sequence...)
 	if err != nil || set.GetHash() != s.hash {
-		panic(fmt.Sprintf("the validator_changes that lead to set %s were modified after their verification", s.hash))
+		panic(s.describeModification())
 	}
 	return set
+}
+
+// listMembers returns the validators of getSet in a fraction of its time.
+func (s *storedSet) listMembers() []*types.Validator {
+	whole, sequence := s.listChanges()
+	members, err := whole.ListMembersAfter(sequence...)
+	if err != nil {
+		panic(s.describeModification())
+	}
+	return members
 }

@@ -23,6 +23,7 @@ var (
 	ErrNotStored         = errors.New("this node cannot write its evidence directory")
 	ErrNotCompared       = errors.New("this node cannot compare it with its chain")
 	ErrIncomplete        = errors.New("this node has not read every block yet")
+	ErrUnverifiedProofs  = errors.New("this node has a fork alarm, and is still verifying its stored fork proofs")
 )
 
 // MaxListedCases bounds the cases of one result.
@@ -121,6 +122,9 @@ func (s *Service) ListCases(ctx context.Context, offset int) (CaseList, error) {
 }
 
 func (s *Service) listCases(offset int) (CaseList, error) {
+	if err := s.forks.checkAllVerified(); err != nil {
+		return CaseList{}, err
+	}
 	uncommitted := s.listUncommitted()
 	list := CaseList{TotalCount: s.committed.entryCount + len(uncommitted), DamagedCount: s.getDamagedCount(), MissingHeightCount: s.countUncoveredHeights()}
 	for number := offset; number < list.TotalCount && len(list.Cases) < MaxListedCases; number++ {
@@ -192,6 +196,9 @@ func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
 		if newCaseID(&entry.Claim.Evidence) == id {
 			return s.config.LightClient.NewEvidenceFile(&entry.Claim.Evidence)
 		}
+	}
+	if err := s.forks.checkAllVerified(); err != nil {
+		return nil, err
 	}
 	if count := s.getDamagedCount(); count > 0 {
 		return nil, fmt.Errorf("%w: %x; it may be in one of %d records that are %w", ErrCaseNotFound, id, count, errDamaged)

@@ -2,6 +2,7 @@ package evidencenet_test
 
 import (
 	"io"
+	"log/slog"
 	"reflect"
 	"slices"
 	"testing"
@@ -33,6 +34,8 @@ type testNode struct {
 	process  *simnet.Process
 	endpoint *simnet.Endpoint
 	metrics  *prometheus.Registry
+	// logger may be nil.
+	logger *slog.Logger
 	// snapshotHeight is that of the snapshot which state sync installed, or 0.
 	snapshotHeight      types.Height
 	hasExecutedEvidence bool
@@ -112,8 +115,13 @@ func (c *testCluster) start(index int) {
 	node.process, node.metrics = c.scheduler.NewProcess(), prometheus.NewRegistry()
 	node.endpoint = c.network.Attach(node.process, getPeer(index))
 	c.startCount++
+	var validatorKey types.SigningKey
+	if index < c.chain.Genesis.Validators.GetCount() {
+		validatorKey = modelscheme.Key(index)
+	}
 	opened, err := replica.Open(replica.Config{
-		Genesis: c.chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: modelchain.GetNodeKey(index), ValidatorKey: modelscheme.Key(index),
+		Genesis: c.chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: modelchain.GetNodeKey(index), ValidatorKey: validatorKey,
+		Logger: node.logger, ListConnectedPeers: func() []transport.PeerID { return c.listConnectedPeers(index) },
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               node.disk, DataDirectory: "data", Network: node.endpoint, NewLoop: node.process.NewLoop, Metrics: node.metrics,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1},
@@ -132,6 +140,23 @@ func (c *testCluster) start(index int) {
 	for channel := range transport.Evidence + 1 {
 		node.endpoint.Handlers[channel] = func(peer transport.PeerID, payload []byte) { opened.HandleMessage(peer, channel, payload) }
 	}
+}
+
+// listConnectedPeers links every running validator with all nodes, and a follower only with the validators.
+func (c *testCluster) listConnectedPeers(index int) (peers []transport.PeerID) {
+	for other := range c.nodes {
+		if other != index && min(index, other) < c.chain.Genesis.Validators.GetCount() {
+			peers = append(peers, getPeer(other))
+		}
+	}
+	return peers
+}
+
+// startFollower returns the index of a new node without a validator key. Every validator must be running.
+func (c *testCluster) startFollower() int {
+	c.nodes = append(c.nodes, &testNode{disk: crashfs.New()})
+	c.start(len(c.nodes) - 1)
+	return len(c.nodes) - 1
 }
 
 func (c *testCluster) restartAfterPowerLoss(index int) {

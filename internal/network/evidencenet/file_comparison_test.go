@@ -2,7 +2,9 @@ package evidencenet_test
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -313,16 +315,25 @@ func TestLargeForkProofIsVerifiedAfterTheStart(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
 	first, second := forgeCommitsBehindEpochProofs(cluster, 600)
 	cluster.addForgedHandovers(1, &first, &second)
-	cluster.submitProofs(0, &first, &second)
-	cluster.nodes[0].process.Stop()
-	cluster.nodes[0].disk = cluster.nodes[0].disk.CrashLosingUnsynced()
-	cluster.start(0)
+	found, log := cluster.submitProofs(0, &first, &second), new(strings.Builder)
+	cluster.nodes[0].logger = slog.New(slog.NewTextHandler(log, nil))
+	cluster.restartAfterPowerLoss(0)
 	service := cluster.nodes[0].Evidence
 	if verifiedCount, forkCount := len(service.ListForkProofs()), service.GetStatus().ForkCount; verifiedCount > 0 || forkCount != 1 {
 		t.Errorf("the start has verified %d proofs and counts %d, expected 0 and 1", verifiedCount, forkCount)
 	}
+	_, exportErr := service.ExportCaseNow(found)
+	if list, err := service.ListCasesNow(0); !errors.Is(err, evidencenet.ErrUnverifiedProofs) || !errors.Is(exportErr, evidencenet.ErrUnverifiedProofs) {
+		t.Errorf("before the verification, the list has DamagedCount %d and error %v, and the export has error %v", list.DamagedCount, err, exportErr)
+	}
+	if !strings.Contains(log.String(), "FORK ALARM") {
+		t.Error("the start has logged no alarm")
+	}
 	if cluster.expectForkAlarm(0); service.GetStatus().ForkCount != 1 {
 		t.Errorf("the node counts %d proofs, expected 1", service.GetStatus().ForkCount)
+	}
+	if list, err := service.ListCasesNow(0); err != nil || list.DamagedCount > 0 || !slices.ContainsFunc(list.Cases, func(listed evidencenet.Case) bool { return listed.ID == found.ID }) {
+		t.Errorf("after the verification, the list has %d cases, DamagedCount %d and error %v", len(list.Cases), list.DamagedCount, err)
 	}
 }
 

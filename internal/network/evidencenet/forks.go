@@ -87,6 +87,7 @@ func openForkStore(shared *environment, directory string) (*forkStore, error) {
 		if remainingBytes < 0 {
 			forks.damagedPaths[path] = false
 			forks.setProofs(forks.list())
+			forks.logger.Error("FORK ALARM: this node holds proof of conflicting certificates, and verifies it in the background", "path", path)
 			continue
 		}
 		proof, err := readForkProof(fileSystem, path, shared.anchor)
@@ -111,6 +112,20 @@ func (f *forkStore) addStoredProof(path string, proof *verifiedFile, err error) 
 func (f *forkStore) isUnverified(path string) bool {
 	isDamaged, isListed := f.damagedPaths[path]
 	return isListed && !isDamaged
+}
+
+// checkAllVerified fails with ErrUnverifiedProofs while a stored proof awaits its verification.
+func (f *forkStore) checkAllVerified() error {
+	unverifiedCount := 0
+	for _, isDamaged := range f.damagedPaths {
+		if !isDamaged {
+			unverifiedCount++
+		}
+	}
+	if unverifiedCount > 0 {
+		return fmt.Errorf("%w: %d remain; ask again later", ErrUnverifiedProofs, unverifiedCount)
+	}
+	return nil
 }
 
 // verifyNextForkProof reads the files that the start has left out, one at a time.

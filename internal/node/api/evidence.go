@@ -129,7 +129,8 @@ func convertEvidenceError(err error) error {
 		return newError(codeInvalidEvidence, "%v", err)
 	case errors.Is(err, evidencenet.ErrOverloaded):
 		return newError(codeOverloaded, "%v", err)
-	case errors.Is(err, evidencenet.ErrNotStored), errors.Is(err, evidencenet.ErrNotCompared), errors.Is(err, evidencenet.ErrIncomplete):
+	case errors.Is(err, evidencenet.ErrNotStored), errors.Is(err, evidencenet.ErrNotCompared), errors.Is(err, evidencenet.ErrIncomplete),
+		errors.Is(err, evidencenet.ErrUnverifiedProofs):
 		return newError(codeNodeBehind, "%v", err)
 	case errors.Is(err, evidencenet.ErrCaseNotFound):
 		return newError(codeNotFound, "on this node, %.200v", err)

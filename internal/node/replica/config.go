@@ -54,6 +54,8 @@ type Config struct {
 	// WitnessDirectories hold the witnesses of the mark. Without any, a copied or missing mark does not invalidate the signer record.
 	WitnessDirectories []string
 	Network            transport.Network
+	// ListConnectedPeers, which may be nil, returns the peers and followers whose link is up.
+	ListConnectedPeers func() []transport.PeerID
 	// NewLoop is called once for each component. No loop may run a task before Open returns.
 	NewLoop func() eventloop.Loop
 	// Seed is secret and different at every start. Nonces and random choices derive from it.
