@@ -1,6 +1,8 @@
 package evidencenet_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +54,29 @@ func TestVotesAtDifferentNodesMeetThroughOneForward(t *testing.T) {
 	cluster.expectCommit(newOffense(6, 3, types.Equivocation))
 	if forwardCount := cluster.sumMetric("forwarded_statements_total"); forwardCount != 1 {
 		t.Errorf("the vote was forwarded %v times", forwardCount)
+	}
+}
+
+func TestVoteThatOnlyAFollowerHoldsMeetsItsCounterpart(t *testing.T) {
+	for _, holders := range [][2]int{{4, 1}, {1, 4}, {4, 5}} {
+		for _, isDivergentFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(holders, isDivergentFirst), func(t *testing.T) {
+				cluster := newTestCluster(t, 4, defaults, 3)
+				cluster.startFollower()
+				cluster.startFollower()
+				cluster.runToHeight(30) // The resyncs after the starts have ended.
+				agreeing := cluster.getStatement(types.Prevote, 25, 1)
+				statements := []types.Statement{agreeing, withValue(agreeing, 1)}
+				if isDivergentFirst {
+					slices.Reverse(statements)
+				}
+				for index, statement := range statements {
+					modelchain.Must(cluster.submit(holders[index], evidencenet.Submission{Votes: []types.SignedStatement{cluster.sign(statement, 3)}}))
+					cluster.scheduler.RunFor(time.Duration(1-index) * 8 * time.Second)
+				}
+				cluster.expectCommit(newOffense(3, 25, types.Equivocation))
+			})
+		}
 	}
 }
 

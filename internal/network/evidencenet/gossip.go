@@ -69,8 +69,10 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 		s.handleEvidence(section, peer, &message.Evidence[index])
 	}
 	s.handlePreview(section.GetView(), peer, message.Preview)
+	// A follower has no link to other followers, so its forwards are forwarded again.
+	isRelayed := isValidator(section.GetView(), peer)
 	for _, statement := range message.Forwarded {
-		observation := &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true}
+		observation := &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: isRelayed}
 		s.floods.addObservation(observation, s.config.Loop.GetMonotonicTime())
 		s.votes.enqueueObservation(section, observation)
 	}

@@ -77,15 +77,33 @@ type sweep struct {
 	remainingPeerCount int
 }
 
-// forwardVotes sends divergent votes to every validator. In a large set it sends each to the group of its signer, which is
+// listFollowers returns the connected peers that are neither validators of view nor configured.
+func (e *environment) listFollowers(view *schedule.View) []transport.PeerID {
+	if e.config.ListConnectedPeers == nil {
+		return nil
+	}
+	return slices.DeleteFunc(e.config.ListConnectedPeers(), func(peer transport.PeerID) bool {
+		return isValidator(view, peer) || slices.Contains(e.config.Peers, peer)
+	})
+}
+
+func isValidator(view *schedule.View, peer transport.PeerID) bool {
+	_, isFound := view.Validators.FindNodeKey(peer)
+	return isFound
+}
+
+// forwardVotes sends divergent votes to every validator, and to this node's followers. In a large set it sends each to the group of its signer, which is
 // where a counterpart usually is, and then slowly to everyone. The votes of lost rounds are too many for that.
 func (f *forwarder) forwardVotes(view *schedule.View, forwards []forward) {
 	if len(forwards) == 0 {
 		return
 	}
 	if !isLargeSet(view) {
-		f.sendStatements(listStatements(forwards), f.choosePeers(view, math.MaxInt))
+		f.sendStatements(listStatements(forwards), append(f.choosePeers(view, math.MaxInt), f.listFollowers(view)...))
 		return
+	}
+	if followers := f.listFollowers(view); len(followers) > 0 {
+		f.sendStatements(listStatements(forwards), followers)
 	}
 	byGroup := map[schedule.Group][]types.EvidenceStatement{}
 	for _, next := range forwards {

@@ -52,6 +52,8 @@ type Config struct {
 	Self        transport.PeerID
 	// Peers are gossip targets in addition to the validators, such as a follower's upstream nodes.
 	Peers []transport.PeerID
+	// ListConnectedPeers, which may be nil, includes the followers. They hold the votes that clients submit to them.
+	ListConnectedPeers func() []transport.PeerID
 	// Seed drives the choice of gossip peers.
 	Seed uint64
 	// LogID marks the records of new log files. It must be unknown to peers and clients.

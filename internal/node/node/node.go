@@ -240,7 +240,7 @@ func (n *node) openReplica(ctx context.Context, halt func(error)) (err error) {
 		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, Metrics: n.metrics.registry,
 		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
 		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: getStoreOptions(settings),
-		Machine: getMachine(),
+		Machine: getMachine(), ListConnectedPeers: n.network.GetConnectedPeers,
 		Hooks: replica.Hooks{
 			OnView: n.updatePeers, OnNewValidators: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
 			OnOmission: n.metrics.observeOmission,

@@ -23,7 +23,8 @@ func (r *Replica) openEvidence() (*evidencenet.Service, error) {
 	return evidencenet.New(evidencenet.Config{
 		Loop: r.config.NewLoop(), Network: r.config.Network, FS: r.config.FS, Directory: filepath.Join(r.config.DataDirectory, evidenceDirectoryName),
 		State: r.State, Store: r.Store, LightClient: r.LightClient, Self: r.config.NodeKey.GetPublicKey(), Peers: r.config.Sync.Peers,
-		Seed: binary.BigEndian.Uint64(seed[:]), LogID: binary.BigEndian.Uint64(logID[:]), Logger: r.config.Logger, Metrics: r.config.Metrics,
+		ListConnectedPeers: r.config.ListConnectedPeers,
+		Seed:               binary.BigEndian.Uint64(seed[:]), LogID: binary.BigEndian.Uint64(logID[:]), Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 }
 
