@@ -20,7 +20,6 @@ Model testers and reviews left these leads. Each was checked against the current
 | A node that is over 8 changes of the set behind refuses a fork's proofs | Fixed with [a later find](bugs/padded-handover-hides-fork.md) |
 | A damaged archived snapshot is dropped, and a day's end in an outage gets none | The blocks give its state again, so a proof takes longer and is the same |
 | The scrub reads neither index tables nor statements | They are derived, checked at each read, and rebuilt after damage |
-| Without a writer, `archive repair` fails for listed shards that no source has | They are lost, and it says so, after it has repaired the blocks. A writer writes them again, or drops them |
 | A killed writer leaves the parts of its upload | They are no object and affect no read. A lifecycle rule of the bucket removes them |
 | A command of 0.4.0 deletes newer block files from a shared `state_directory` | A bug of that release, which the runbook replaces before the first such file exists |
 

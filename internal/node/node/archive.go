@@ -40,7 +40,7 @@ func (n *node) openArchive(ctx context.Context) error {
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,
 		ReportToWriter: n.reportToArchiveWriter, SyncDerivedData: n.syncDerivedData, IsSuspended: func() bool { return n.getOldProtocol() != 0 },
-		FetchBlock: n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit,
+		FetchBlock: n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit, IsDiskFull: n.onlyPrunes,
 		Scrub: archive.ScrubSchedule{
 			BytesPerSecond: settings.Storage.ScrubBytesPerSecond, MaxPassBytes: maxArchiveScrubBytes, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval,
 		},

@@ -66,6 +66,8 @@ type ArchiverConfig struct {
 	// IsSuspended, which may be nil, reports that release 0.4.0 may run next on this archive. It takes newer segments for damage, so
 	// the node then neither writes nor prunes.
 	IsSuspended func() bool
+	// IsDiskFull says that the node only prunes, so no peer supplies the hashes that FindBlockHash lacks.
+	IsDiskFull bool
 	// ReferenceLogs, which may be nil, supplies the shards that the writer archives.
 	ReferenceLogs ReferenceLogs
 	Scrub         ScrubSchedule

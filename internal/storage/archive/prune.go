@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,7 +74,7 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 	}
 	lastHeight := types.Height(0)
 	if missing := a.Store.GetMissingHeights(); len(missing) > 0 && missing[0].First <= heights.First && missing[0].Last >= heights.Last {
-		if !a.getOwnBranch().isKnown(heights.Last) { // The tree of block hashes arrives from peers, and backfill goes on meanwhile.
+		if !a.IsDiskFull && !a.getOwnBranch().isKnown(heights.Last) { // The tree of block hashes arrives from peers, and backfill goes on meanwhile.
 			return false, nil
 		}
 		if lastHeight, err = a.checkOutlines(ctx, store.Range{First: heights.First, Last: min(missing[0].Last, prunableHeight)}); err != nil {
@@ -107,10 +108,12 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 }
 
 // checkOutlines returns the end of the leading segments of heights whose objects are complete and have the node's own block hashes,
-// or 0. A full check of the next segment finds the cause if that has failed.
+// or 0. A full check of the next segment finds the cause if that has failed. On a full disk, a segment whose hash the node lacks counts
+// too: checkBranch has accepted the archive, no local copy is given up, and verifySkippedSegments compares it later.
 func (a *Archiver) checkOutlines(ctx context.Context, heights store.Range) (lastHeight types.Height, err error) {
 	segmentHeights := types.Height(a.manifest.SegmentHeights)
 	outlines := make([]*outline, min(heights.Last-heights.First+1, maxSkippedHeights, maxConcurrentOutlines*4*segmentHeights)/segmentHeights)
+	var hasUnprovenOutline atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentOutlines)
 	for index := range outlines {
@@ -121,10 +124,16 @@ func (a *Archiver) checkOutlines(ctx context.Context, heights store.Range) (last
 			}
 			defer segment.Close()
 			read, err := segment.readOutline(a.LightClient)
-			if err == nil && read != nil && read.getLastBlockHash() == a.getOwnBranch().findOwnBlockHash(read.heights.Last) {
-				outlines[index] = read
+			if err != nil || read == nil {
+				return err
 			}
-			return err
+			if ownHash := a.getOwnBranch().findOwnBlockHash(read.heights.Last); ownHash == read.getLastBlockHash() {
+				outlines[index] = read
+			} else if ownHash.IsZero() && a.IsDiskFull {
+				outlines[index] = read
+				hasUnprovenOutline.Store(true)
+			}
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -140,8 +149,8 @@ func (a *Archiver) checkOutlines(ctx context.Context, heights store.Range) (last
 		}
 		lastHeight = checked.heights.Last
 	}
-	if lastHeight == 0 {
-		return 0, nil
+	if lastHeight == 0 || hasUnprovenOutline.Load() {
+		return lastHeight, nil
 	}
 	return lastHeight, a.Store.SaveNextContextHashes(heights.First-1, contextHashes)
 }

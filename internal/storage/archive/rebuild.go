@@ -342,8 +342,13 @@ func (r *rebuilder) rebuildRoot(ctx context.Context) error {
 	if err := ensureGenesisObject(ctx, r.target.Source, r.target.Bucket, keepError); err != nil {
 		return err
 	}
+	return retryManifestWrite(func() error { return r.mergeManifest(ctx) })
+}
+
+// retryManifestWrite repeats update, which reads and writes the manifest, if a node has written that meanwhile.
+func retryManifestWrite(update func() error) error {
 	for attempt := 1; ; attempt++ {
-		err := r.mergeManifest(ctx)
+		err := update()
 		if attempt == maxSmallObjectAttempts || (!errors.Is(err, errObjectReplaced) && !errors.Is(err, fs.ErrExist)) {
 			return err
 		}
@@ -355,7 +360,7 @@ func (r *rebuilder) mergeManifest(ctx context.Context) error {
 	bucket, manifest := r.target.Bucket, r.target.manifest
 	current, err := ReadManifest(ctx, bucket, manifest.ChainID)
 	if err == nil && current.LastHeight >= manifest.LastHeight && current.SegmentHeights == manifest.SegmentHeights { // The writer has gone on.
-		later := slices.DeleteFunc(current.Snapshots, func(info SnapshotInfo) bool { return info.Height <= manifest.LastHeight })
+		later := slices.DeleteFunc(current.Snapshots, func(info SnapshotInfo) bool { return info.Height <= r.report.LastHeight })
 		manifest.Snapshots, manifest.LastHeight = append(manifest.Snapshots[:r.report.SnapshotCount], later...), current.LastHeight
 		manifest.Version, manifest.ShardCounts = max(manifest.Version, current.Version), current.ShardCounts
 	} else if err == nil && !manifest.extends(current) {

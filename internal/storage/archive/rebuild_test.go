@@ -184,3 +184,17 @@ func TestRebuildWritesWhileTheWriterFetchesTheSameSegment(t *testing.T) {
 	}
 	n.requireArchived()
 }
+
+func TestRepeatedMergeOfTheManifestKeepsTheSnapshotsOfTheWriter(t *testing.T) {
+	writer := getTestChain().openNode(t, crashfs.New(), nil, testSettings)
+	requireNoError(t, writer.appendHeights(16).archiver.ArchiveAndPrune(t.Context()))
+	r := &rebuilder{logger: discardLogger}
+	requireNoError(t, r.openArchives(t.Context(), writer.getSource(), []Source{writer.cloneNode().getSource()}))
+	requireNoError(t, r.rebuildSegments(t.Context(), func(RebuildReport) {}))
+	requireNoError(t, writer.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()))
+	requireNoError(t, errors.Join(r.mergeManifest(t.Context()), r.mergeManifest(t.Context())))
+	actual, expected := chaintest.Must(ReadManifest(t.Context(), writer.bucket, writer.ChainID)), writer.archiver.manifest
+	if !slices.Equal(actual.Snapshots, expected.Snapshots) {
+		t.Errorf("the manifest lists the snapshots %v, expected %v", actual.Snapshots, expected.Snapshots)
+	}
+}

@@ -69,9 +69,39 @@ func (a *openArchive) visitShardChain(ctx context.Context, id referencelog.ID, f
 	return err
 }
 
+// dropLostShards lowers the manifest's count of a log to the target's shards, and the intact ones of sources that follow them.
+// The blocks give the others again.
+func (r *rebuilder) dropLostShards(ctx context.Context, id referencelog.ID) error {
+	storedCount, err := countListedShards(ctx, r.target.Bucket, id)
+	expectedCount := r.target.manifest.ShardCounts[id.String()]
+	for sourceIndex := 0; sourceIndex < len(r.sources) && err == nil && storedCount < expectedCount; {
+		if _, _, err = readShardDigests(ctx, r.sources[sourceIndex].Bucket, id, storedCount, referencelog.Digest{}); err == nil {
+			storedCount, sourceIndex = storedCount+1, 0
+		} else if errors.Is(err, ErrInvalid) {
+			err, sourceIndex = nil, sourceIndex+1
+		}
+	}
+	if err != nil || storedCount >= expectedCount {
+		return err
+	}
+	r.logger.Warn("leaving out the shards that no archive has; a writer that indexes the firm writes them again", "first_shard", getShardName(id, storedCount))
+	r.target.manifest.ShardCounts[id.String()] = storedCount
+	return retryManifestWrite(func() error {
+		current, err := ReadManifest(ctx, r.target.Bucket, r.target.manifest.ChainID)
+		if err != nil || current.ShardCounts[id.String()] != expectedCount {
+			return err
+		}
+		current.ShardCounts[id.String()] = storedCount
+		return writeManifest(ctx, r.target.Bucket, getManifestWriteMode(current, nil), *current)
+	})
+}
+
 // rebuildShards replaces the target's shards of a log that are missing below the last one, damaged, or not linked to the next.
 // Only a replay authenticates the last shard of a log, so it fails if a source has another.
 func (r *rebuilder) rebuildShards(ctx context.Context, id referencelog.ID) error {
+	if err := r.dropLostShards(ctx, id); err != nil {
+		return err
+	}
 	err := r.target.visitShardChain(ctx, id, 0, func(index int64, expectedEnd referencelog.Digest) (start referencelog.Digest, err error) {
 		var end referencelog.Digest
 		err = r.copyObject(ctx, getShardName(id, index), func(bucket Bucket) (err error) {
@@ -86,7 +116,7 @@ func (r *rebuilder) rebuildShards(ctx context.Context, id referencelog.ID) error
 		return start, err
 	})
 	if err != nil {
-		return fmt.Errorf("%w. The blocks are repaired. Delete that shard and the later ones of its directory, and restart the writer, which writes them again", err)
+		return fmt.Errorf("%w. The blocks are repaired. Delete that shard and the later ones of its directory, and restart the writer, which writes them again, or run this again", err)
 	}
 	return nil
 }

@@ -147,7 +147,14 @@ func TestVerifyFindsThatTheLastShardsAreLost(t *testing.T) {
 	logs := memoryLogs{id: generateLog(id, 30)[:2*referencelog.ShardSize]}
 	source := createNodeWithEveryObjectKind(t, logs)
 	for name, repair := range map[string]func(*testNode){
-		"rebuild": func(n *testNode) { chaintest.Must(n.rebuildFrom(source)) },
+		"rebuild":                              func(n *testNode) { chaintest.Must(n.rebuildFrom(source)) },
+		"rebuild without shards in the source": func(n *testNode) { chaintest.Must(n.rebuildFrom(createArchivedNode(t, nil))) },
+		"rebuild with one intact shard in the source": func(n *testNode) {
+			partial := source.cloneNode()
+			requireNoError(t, partial.fileSystem.CorruptByte("archive/"+getShardName(id, 1), 40))
+			chaintest.Must(n.rebuildFrom(partial))
+			n.requireShards(id, logs[id][:referencelog.ShardSize])
+		},
 		"restart": func(n *testNode) {
 			n.archiver.ReferenceLogs = logs
 			requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
