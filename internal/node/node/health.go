@@ -124,7 +124,7 @@ func (n *node) getHealthState() health.State {
 	view, status := n.replica.State.GetView(), n.replica.GetStatus()
 	state := health.State{Height: view.GetHeight() - 1, LacksHistory: n.checkHistory() != nil || n.isRecoveringDisk()}
 	if state.CommittedHeight = n.replica.GetCommittedHeight(); n.archiver != nil {
-		state.CommittedHeight = max(state.CommittedHeight, n.archiver.GetArchivedHeight())
+		state.CommittedHeight = max(state.CommittedHeight, n.archiver.GetCommittedHeight())
 	}
 	switch {
 	case n.home.ValidatorKey == nil || n.lacksValidatorKey():

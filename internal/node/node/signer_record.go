@@ -212,15 +212,15 @@ func (s *survey) checkArchive(ctx context.Context, home *config.Home) error {
 	if err != nil {
 		return err
 	}
-	manifest, err := archive.ReadManifest(ctx, bucket, home.Genesis.GetChainID())
+	height, err := archive.ReadCommittedHeight(ctx, bucket, home.Genesis.GetChainID())
 	if err != nil {
 		return fmt.Errorf("the archive %s may hold blocks above height %d: %w. Make it readable. "+
-			"Only if it is lost or was never written, pass --set archive.location= --set archive.retain_heights=0",
+			"Only if it is lost or was never written, pass --set archive.location= --set archive.writer= --set archive.retain_heights=0",
 			settings.Location, s.tip, err)
 	}
-	if manifest.LastHeight > s.tip {
-		return fmt.Errorf("the archive %s has height %d, and this node is at %d: run zuvaro archive restore, or let it catch up from a node that has that height",
-			settings.Location, manifest.LastHeight, s.tip)
+	if height > s.tip {
+		return fmt.Errorf("the archive %s has height %d, and this node is at %d: run zuvaro archive restore, or let it catch up from a node that has that height. "+
+			"If no copy of those blocks survives, found a successor chain", settings.Location, height, s.tip)
 	}
 	return nil
 }

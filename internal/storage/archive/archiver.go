@@ -119,6 +119,7 @@ type Archiver struct {
 	isArchivedHeightKnown atomic.Bool
 	archivedHeight        atomic.Uint64
 	failureCount          atomic.Uint64
+	committedHeight       atomic.Uint64
 	prunableHeight        atomic.Uint64
 	checkedHeight         atomic.Uint64
 }
@@ -153,6 +154,9 @@ func (a *Archiver) NewReader(ctx context.Context) *Reader {
 
 // GetArchivedHeight returns the last height in the archive, or 0 before the manifest has been read.
 func (a *Archiver) GetArchivedHeight() types.Height { return types.Height(a.archivedHeight.Load()) }
+
+// GetCommittedHeight is GetArchivedHeight, or the height of an archived snapshot above that.
+func (a *Archiver) GetCommittedHeight() types.Height { return types.Height(a.committedHeight.Load()) }
 
 // GetFailureCount returns the number of failed attempts of Run, and of their failed reads.
 func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
@@ -336,14 +340,20 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 
 func (a *Archiver) setManifest(manifest *Manifest) {
 	a.manifest, a.manifestChecksum, a.isManifestStale = manifest, manifest.computeChecksum(), false
-	a.setArchivedHeight(manifest.LastHeight)
+	a.publishManifestHeights()
 	a.problems.removeProblems(func(segment store.Range) bool {
 		return segment.Last > manifest.LastHeight || segment != manifest.getSegmentRange(segment.First)
 	})
 }
 
+func (a *Archiver) publishManifestHeights() {
+	a.setArchivedHeight(a.manifest.LastHeight)
+	a.committedHeight.Store(uint64(a.manifest.getCommittedHeight()))
+}
+
 func (a *Archiver) setArchivedHeight(height types.Height) {
 	a.archivedHeight.Store(uint64(height))
+	a.committedHeight.Store(uint64(height))
 	a.isArchivedHeightKnown.Store(true)
 }
 
@@ -369,7 +379,7 @@ func (a *Archiver) checkBranch(ctx context.Context) error {
 		return err
 	}
 	a.isBranchChecked = true
-	a.setArchivedHeight(height)
+	a.publishManifestHeights()
 	return nil
 }
 

@@ -74,6 +74,14 @@ func (m *Manifest) getSegmentRange(height types.Height) store.Range {
 	return store.Range{First: first, Last: first + types.Height(m.SegmentHeights) - 1}
 }
 
+// getCommittedHeight returns the highest height that m shows to be committed. Its last snapshot can be above its last segment.
+func (m *Manifest) getCommittedHeight() types.Height {
+	if count := len(m.Snapshots); count > 0 {
+		return max(m.LastHeight, m.Snapshots[count-1].Height)
+	}
+	return m.LastHeight
+}
+
 // extends reports whether m, of the same chain, lists every segment of earlier.
 func (m *Manifest) extends(earlier *Manifest) bool {
 	return m.SegmentHeights == earlier.SegmentHeights && m.LastHeight >= earlier.LastHeight

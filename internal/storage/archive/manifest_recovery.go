@@ -53,6 +53,23 @@ func addListedSegments(ctx context.Context, bucket Bucket, manifest *Manifest) e
 	return nil
 }
 
+// ReadCommittedHeight returns the highest height that the archive shows to be committed, also by a segment that its manifest does not list yet.
+func ReadCommittedHeight(ctx context.Context, bucket Bucket, chainID types.Hash) (types.Height, error) {
+	manifest, err := ReadManifest(ctx, bucket, chainID)
+	if err != nil {
+		return 0, err
+	}
+	// The writer lists each segment before it writes the next.
+	next := manifest.getSegmentRange(manifest.LastHeight + 1)
+	object, err := openObject(ctx, bucket, getSegmentName(next))
+	if errors.Is(err, errMissingObject) {
+		return manifest.getCommittedHeight(), nil
+	} else if err != nil {
+		return 0, describeObject(getSegmentName(next), err)
+	}
+	return max(manifest.getCommittedHeight(), next.Last), object.Close()
+}
+
 // addListedObjects extends manifest by the segments and snapshots that source holds. An unreadable snapshot may be
 // intact, so it is listed with a zero ObjectHash.
 func addListedObjects(ctx context.Context, source Source, manifest *Manifest) error {

@@ -133,8 +133,11 @@ func TestArchiveRefusesALowAgreedHeight(t *testing.T) {
 	home := c.GetHomeDirectory("v000")
 	expectText(t, runCommand(t, 1, recreateAtGenesis, home), "has height", "archive restore")
 	requireNoError(t, os.Rename(archiveDirectory, archiveDirectory+".unmounted"))
-	expectText(t, runCommand(t, 1, recreateAtGenesis, home), "may hold blocks above height 0")
-	runCommand(t, 0, recreateAtGenesis+" --set archive.location= --set archive.retain_heights=0", home)
+	editConfig(t, home, "archive.writer=v000")
+	output := runCommand(t, 1, recreateAtGenesis, home)
+	expectText(t, output, "may hold blocks above height 0")
+	_, advisedFlags, _ := strings.Cut(output, "was never written, pass ")
+	runCommand(t, 0, recreateAtGenesis+" "+strings.TrimSpace(advisedFlags), home)
 }
 
 func TestAgreedHeightIsNotBelowAnAcknowledgedPayment(t *testing.T) {
