@@ -349,7 +349,7 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 	entryAttempt := cmp.Or(a.watched, a)
 	entryAttempt.node.receiptHeight.Store(uint64(header.Context.Height))
 	d.stalls.recordReceipts(entryAttempt, &d.queue.commits, d.signingTime)
-	if time.Since(entryAttempt.sendTime) < d.stalls.getReceiptTimeout() {
+	if d.stalls.isReceiptTimely(entryAttempt, header.Context.Height) {
 		d.queue.commits.addCredit(batch.work)
 	}
 	if d.kind != backlogJob {

@@ -73,6 +73,11 @@ func (s *stallDetector) getReceiptTimeout() time.Duration {
 	return 2*s.blockInterval + receiptProcessingTime + receiptRoundTripCount*time.Duration(s.pool.networkDelay.Load())
 }
 
+// isReceiptTimely reports whether a receipt of a in the block of height shows no queue. Slow disks can make every height outlast the timeout.
+func (s *stallDetector) isReceiptTimely(a *attempt, height types.Height) bool {
+	return time.Since(a.sendTime) < s.getReceiptTimeout() || height <= a.sendHeight+overdueBlockCount
+}
+
 // getOmissionTimeout returns how long a batch of a firm with progress may wait in queues that the firm has filled itself.
 func (s *stallDetector) getOmissionTimeout(progress receiptProgress) time.Duration {
 	timeout := s.getReceiptTimeout()

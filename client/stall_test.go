@@ -249,6 +249,16 @@ func TestBacklogOfAStallWaitsInTheClientWhateverTheNodesClaim(t *testing.T) {
 	}
 }
 
+func TestReceiptOfSlowHeightsIsTimelyUnlessItHasMissedBlocks(t *testing.T) {
+	detector := &newLagFixture().stalls
+	slow := &attempt{sendTime: time.Now().Add(-2 * detector.getReceiptTimeout()), sendHeight: 10}
+	for height, expected := range map[types.Height]bool{12: true, 13: true, 14: false} {
+		if detector.isReceiptTimely(slow, height) != expected {
+			t.Errorf("the receipt of height %d is timely: %t, expected %t", height, !expected, expected)
+		}
+	}
+}
+
 func TestStallOfTheChainIsNoOmissionOfTheEntryNode(t *testing.T) {
 	const stallDuration = 20 * time.Second
 	// The backlog's first block has a later batch, and each further one has the receipts of the firm, if hasReceipts.

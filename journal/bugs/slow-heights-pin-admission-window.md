@@ -14,6 +14,19 @@ and the credit was counted in heights of 1.1 s while a batch needed two real one
 | 400 ms | 3,985 | 8,811 |
 | 600 ms, which also loses rounds | 1,038 | 2,864, and rising |
 
-One run each. With heights of 2.5 s the credit still grows by only a tenth in 10 s at the end of the run. Counting it in the median of three light heights, and not the shortest, gave 3,419; that is not in the product.
+One run each. Counting the credit in the median of three light heights, and not the shortest, gave 3,419; that is not in the product.
 
-**Tests.** `TestWindowFollowsLongHeightsOnlyIfTheyAreLight` and `TestHeightIsLightWithoutLongChecksOrWaits`.
+**Second fix.** With heights of 2 s, two more limits held. A height that follows a slow one cuts its block at once, so all work misses a block and every commit still counted as late. Now a commit is not late, and the headroom grows,
+if three heights were long and light and the work has missed at most one block. A backlog in the network still ends that.
+And each lost round was a stall to the SDK, which renewed [its credit](backlog-floods-nodes-of-previous-release.md), while no receipt was fast enough to raise that. A receipt now also counts if its block is at most three above the height that was verified at the sending.
+
+| 600 ms | Transfers a second from 10 to 40 s after the rise, for each run |
+|---|---|
+| Before | 2,585 |
+| Only the window | 3,285; 3,429 |
+| Only the SDK | 3,741 |
+| Both | 8,285; 8,327 |
+
+With half of the nodes on 0.5.0 and uplinks of 10 Mbit/s, the goodput after an outage was 7,016 and 6,997 before, and 6,831 and 8,185 after, on a busy machine.
+
+**Tests.** `TestWindowFollowsLongHeightsOnlyIfTheyAreLight`, `TestHeightIsLightWithoutLongChecksOrWaits`, `TestHeadroomReturnsOnSlowDisksUnlessWorkWaitsInTheNetwork` and `TestReceiptOfSlowHeightsIsTimelyUnlessItHasMissedBlocks`.

@@ -145,3 +145,27 @@ func TestHeldWorkOfAllFirmsIsBounded(t *testing.T) {
 		t.Errorf("total usage = %+v, expected at most %d blocks and space for a further firm", usage, heldBlockCount)
 	}
 }
+
+// Heights last 2 s, and every fourth loses a round. Work commits blockCount blocks after its admission.
+func TestHeadroomReturnsOnSlowDisksUnlessWorkWaitsInTheNetwork(t *testing.T) {
+	for _, test := range []struct {
+		blockCount           int
+		isLight, hasHeadroom bool
+	}{{2, true, true}, {3, true, false}, {2, false, false}} {
+		gate, pending := newStalledGate(), make([][]*types.Batch, test.blockCount-1)
+		for height := range 8 {
+			pending = append(pending, gate.fillFirmQueue(0, ""))
+			if gate.now += 2 * time.Second; height%4 == 0 {
+				gate.now += 2 * time.Second
+			}
+			gate.HandleCommit(gate.now, Commit{
+				Block: &types.Block{Slices: []*types.Slice{{Bundles: []*types.Bundle{{Batches: pending[0], EntryNode: getNodeKey(0)}}}}}, Executed: pending[0],
+				Parameters: &testParameters, WasHeightLight: test.isLight,
+			})
+			pending = pending[1:]
+		}
+		if limit := gate.GetUsage(0).LimitWork; (limit >= coldStartWorkRate) != test.hasHeadroom {
+			t.Errorf("%+v: the window is %d", test, limit)
+		}
+	}
+}

@@ -108,6 +108,8 @@ func (w *window) addBlock(sample blockSample, delay time.Duration, hasBacklog bo
 	w.updateUnloadedHeightTime()
 	// A stretched height shows an overload before any work misses a block, and to a node without work of its own.
 	isLate := delay > w.getTargetDelay() || sample.duration.Seconds() > maxHeightStretch*w.getHeightTime().Seconds()
+	isUnloaded := w.isDelayUnloaded(delay)
+	isLate = isLate && !isUnloaded
 	w.congestedCount = max(w.congestedCount-1, 0)
 	switch {
 	case w.rates.chainRate < float64(minWindow) && delay == 0:
@@ -118,7 +120,7 @@ func (w *window) addBlock(sample blockSample, delay time.Duration, hasBacklog bo
 		w.headroomFraction, w.congestedCount = w.headroomFraction/headroomDivisor, congestedBlockCount
 	case isLate:
 		w.headroomFraction /= 2
-	case !hasBacklog:
+	case !hasBacklog || isUnloaded:
 		factor := float64(headroomFactor)
 		if w.areLinksSlow {
 			factor = slowLinkHeadroomFactor
@@ -128,6 +130,16 @@ func (w *window) addBlock(sample blockSample, delay time.Duration, hasBacklog bo
 	if w.wasLate = isLate; !isLate {
 		w.rates.includeLatestRates(w.interval)
 	}
+}
+
+// isDelayUnloaded reports whether heights that are long without any load, as on slow disks, explain delay. Such a height cuts its block at
+// its start, so all work misses one block. Work that misses more is a backlog, which other nodes may have although this one is idle.
+func (w *window) isDelayUnloaded(delay time.Duration) bool {
+	latest, longTime := w.rates.getLatestSamples(lightBlockCount), maxHeightStretch*(max(w.interval, minHeightTime)+2*w.quorumDelay).Seconds()
+	if len(latest) < lightBlockCount || slices.ContainsFunc(latest, func(sample blockSample) bool { return !sample.isLight || sample.duration.Seconds() <= longTime }) {
+		return false
+	}
+	return delay.Seconds() <= maxHeightStretch*(latest[lightBlockCount-2].duration+latest[lightBlockCount-1].duration).Seconds()
 }
 
 // updateUnloadedHeightTime keeps a chain that is slow for another reason than its load from shrinking the window without end.
