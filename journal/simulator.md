@@ -195,6 +195,6 @@ Their output omits times and retries, so that tuning does not change it. One of 
 |---|---|---|
 | `9b0f833e` | 1 to 100,000 | None fails |
 | `4d438357` | 1 to 65,000 | Two censors get no penalty. In 30,473 [the check was wrong](replaced-tests.md#after-050); 62,543 is below |
-| `54ba00fc`, with the corrected check | 1 to 100,000 | One fails, without a wrong answer: in 62,543 [a starved voter lets a censor escape](bugs/starved-voter-lets-censor-escape.md). It is a known issue with a scripted test |
+| `54ba00fc`, with the corrected check | 1 to 100,000 | One fails, without a wrong answer: in 62,543 [a starved voter lets a censor escape](bugs/starved-voter-lets-censor-escape.md). It passes since announcers were added |
 
 100,000 seeds take about 100 minutes of processor time. The check for censors applied in only 2 of 2,000 seeds, so a search without a failure says little about that rule.

@@ -6,4 +6,5 @@
 - **Cause.** An honest parent passes on what its root has sent, so the invalid bundles and the valid one have one source. A pass gives up on a source after 8 invalid ones. The effect fades as the voters leave those roots.
 - **Attempt.** With 64 steps and 64 invalid bundles a source, 40 still left 15 reports once, and 400 left 5. Nothing but a signature check tells the valid bundle from the others, so any bound on a voter's checks has a flood that exceeds it.
   Without a bound, one root could make every validator verify all that it sends, which the trees exist to prevent.
-- **Test.** `TestInvalidBundlesOfTheSameSourceHideNoOmission` is the expected failure.
+- **Partial fix.** A coming proposer verifies its whole pool. If it is also [an announcer](starved-voter-lets-censor-escape.md), as it nearly always is among 8 validators, the voters adopt a valid bundle of up to 4 KiB from it.
+- **Test.** `TestInvalidBundlesOfTheSameSourceHideNoOmission` is the expected failure, with a larger bundle.

@@ -44,6 +44,7 @@ type audit struct {
 	proposalTimes map[uint16]time.Duration
 	offers        []offer
 	budget        offerBudget
+	adoption      adoption
 	// These are only for a large set. suspicionEndHeights is by firm.
 	latestStream        streamStart
 	suspicionEndHeights map[string]types.Height
@@ -120,11 +121,13 @@ func (m *Mempool) startAuditRound(dueAt time.Duration) {
 		clear(state.proposalTimes)
 	}
 	m.recheckSentOffers()
+	state.adoption = adoption{}
 	if current.round >= schedule.FirstUnfilteredRound || m.getNodeFirm(m.config.Self) == "" {
 		return
 	}
 	state.cutTimes[current] = max(dueAt, now)
 	passTime := max(dueAt-m.getOfferLead(m.proposers[0], 0)-m.getBusyLead()-offerCheckTime, now)
+	state.adoption = m.newAdoption()
 	m.postInRound(passTime-now, func() { m.startOfferPass(min(passTime, m.getOverdueTime()), map[firmKey]bool{}) })
 	m.postInRound(passTime+secondPassDelay-now, func() {
 		isOffered := map[firmKey]bool{}

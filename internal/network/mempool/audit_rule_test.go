@@ -150,16 +150,27 @@ func TestInvalidBundlesHideNoOmission(t *testing.T) {
 }
 
 // A faulty root has relayed them, so one honest parent has sent both the invalid bundles and the valid one.
-func TestInvalidBundlesOfTheSameSourceHideNoOmission(t *testing.T) {
+func checkOmissionBehindInvalidBundles(t *testing.T, rowCount int) error {
 	cluster := newAuditingCluster(t, 0)
 	var relayed []broadcast.Bundle
 	for index := range 40 {
 		relayed = append(relayed, newForgedBundle(1+index))
 	}
-	relayed = append(relayed, encodeBundles(newBundles(2, 0, 0, 1, 1)...)...)
+	relayed = append(relayed, encodeBundles(newBundles(2, 0, 0, 1, rowCount)...)...)
 	for _, node := range cluster.nodes {
 		node.HandlePooledBundles(transport.PeerID{9}, noTree, relayed)
 	}
 	cluster.runInterval()
-	knownissue.ExpectFailure(t, "faulty-root-hides-censorship", cluster.checkOmissionReports())
+	return cluster.checkOmissionReports()
+}
+
+// A coming proposer verifies its whole pool, and one of them is an announcer in a set of this size.
+func TestInvalidBundlesOfTheSameSourceHideNoOmissionOfAnAnnouncedBundle(t *testing.T) {
+	if err := checkOmissionBehindInvalidBundles(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestInvalidBundlesOfTheSameSourceHideNoOmission(t *testing.T) {
+	knownissue.ExpectFailure(t, "faulty-root-hides-censorship", checkOmissionBehindInvalidBundles(t, 1000))
 }

@@ -30,6 +30,8 @@ type offerPass struct {
 	// attemptCounts lets the firms of a source take turns.
 	attemptCounts map[candidateKey]int
 	invalidCounts map[*source]int
+	// isAdoption says that the candidates are an announcer's.
+	isAdoption bool
 }
 
 // firmKey names the transfers or the actions of a firm.
@@ -206,6 +208,9 @@ func (m *Mempool) offerCandidates(pass *offerPass, candidates []candidate) (hasF
 	}
 	if len(bundles) > 0 {
 		m.sendOffers(bundles, encoded)
+	}
+	if !pass.isAdoption && m.getPosition() == pass.position {
+		m.finishOwnStep(pass, encoded)
 	}
 	return hasFailure
 }

@@ -83,16 +83,19 @@ func (m *Mempool) HandleOfferedBundles(peer transport.PeerID, bundles []broadcas
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	sender := m.getSource(peer, offerSource)
+	var accepted []broadcast.Bundle
 	for _, bundle := range bundles {
 		if sender.isThrottled(m.getNow()) || !m.spendAcceptedOfferBudget(sender, len(bundle.Bytes)) {
 			continue
 		}
+		accepted = append(accepted, bundle)
 		if known := m.store.entries[bundle.Key]; known != nil {
 			m.markOffered(known)
 		} else {
 			m.pushItem(sender, noTree, bundle)
 		}
 	}
+	m.adoptBundles(sender, accepted)
 	m.verifyNewItems()
 }
 

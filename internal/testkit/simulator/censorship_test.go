@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -85,15 +84,7 @@ func TestCensorLosesItsTurnsAlthoughOneVoterLacksTheBatch(t *testing.T) {
 			}
 			s.runFor(s.view.Parameters.GetBlockInterval())
 			s.sendBlock(newBackdatedBlock(s.view), s.honest...)
-			var violation error
-			if !s.isDemotedAfterTurn() {
-				violation = fmt.Errorf("the censor is not demoted, with starvedCount = %d", starvedCount)
-			}
-			if starvedCount > 0 {
-				knownissue.ExpectFailure(t, "starved-voter-lets-censor-escape", violation)
-			} else if violation != nil {
-				t.Error(violation)
-			}
+			s.requireCondition(s.isDemotedAfterTurn(), "the censor is not demoted, with starvedCount = %d", starvedCount)
 		})
 	}
 }
