@@ -17,6 +17,8 @@ const (
 	wideProbeFanout = 12
 	// hintDelay lets consensus deliver a block that a peer has committed just before this node.
 	hintDelay = 150 * time.Millisecond
+	// requesterProbeInterval separates the status requests to a peer that keeps asking for this node's.
+	requesterProbeInterval = 30 * time.Second
 )
 
 // tipDiscovery asks peers for their status, and moves the target to the highest tip that verifies.
@@ -58,6 +60,15 @@ func (d *tipDiscovery) probePeers(count int) {
 		}
 		d.peers.sendMessage(selected, &statusRequest{})
 		asked = append(asked, selected)
+	}
+}
+
+// probeRequester asks for the status of a peer that has asked for this node's. That peer may be stalled on another branch, and a node
+// that commits at the normal pace sends no other request.
+func (d *tipDiscovery) probeRequester(requester *peer) {
+	if now := d.config.Loop.GetMonotonicTime(); now >= requester.nextProbeTime && !d.isSilent() {
+		requester.nextProbeTime = now + requesterProbeInterval
+		d.peers.sendMessage(requester, &statusRequest{})
 	}
 }
 

@@ -54,6 +54,8 @@ type peer struct {
 	disputeEnd    time.Duration
 	hintedTip     types.Height
 	isHintPending bool
+	// nextProbeTime is the earliest at which its status request is answered by one of this node.
+	nextProbeTime time.Duration
 	// proofRetryTime ends the time in which its snapshot is not chosen, because it did not prove that it extends the tip.
 	proofRetryTime time.Duration
 	suspicion      forkSuspicion

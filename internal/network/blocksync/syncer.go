@@ -230,6 +230,7 @@ func (s *Syncer) dispatchMessage(sender *peer, decoded message) {
 	switch typed := decoded.(type) {
 	case *statusRequest:
 		s.server.handleStatusRequest(sender, typed)
+		s.discovery.probeRequester(sender)
 	case *statusResponse:
 		s.discovery.handleStatus(sender, typed)
 	case *chunkRequest:

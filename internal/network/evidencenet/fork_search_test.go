@@ -124,3 +124,14 @@ func TestPeerOnAnotherBranchBelowThePrunedHeightRaisesTheAlarm(t *testing.T) {
 	cluster.network.Intercept = syncFilter
 	cluster.expectForkAlarm(0)
 }
+
+// Gossip does not carry a proof that has expired on the higher branch, so node 0 has only the sync channel.
+func TestSettlingNodeRaisesTheAlarmForAPeerThatIsStalledOnAnotherBranch(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	cluster := newForkedCluster(t, 25, 45, func(c *testCluster) { c.sendEvidence(1, 2, c.newDoubleVote(2, 6)) })
+	stalled := cluster.nodes[0].endpoint
+	cluster.network.Intercept = func(message *simnet.Message) bool {
+		return message.Channel == transport.Sync || (message.From != stalled && message.To != stalled)
+	}
+	cluster.expectForkAlarm(1)
+}
