@@ -18,5 +18,6 @@ To measure the designs, a temporary build drew only runs with 1 s blocks, 7 or 1
 
 - **Cost.** In `simulate-load` with two seeds each, 40 global validators without a fault sent the same messages as before. With 30% censors the broadcast channel had 3% more messages, and the p99 was 2.19 and 2.16 s against 2.16 and 2.18.
   With a quarter cut off it was 1.58 and 1.75 s against 1.54 and 1.78; with 100 regional validators and censors, 2.29 and 2.10 s against 2.24 and 2.10. A faulty announcer can take 4 KiB a round of each voter's budget for offers.
-- **Still open.** Nothing is announced above 4 KiB, in a set above 256, by a saturated validator or while a root claims slow links, because every validator may then pull from the announcer. Between distant sites an adopted offer can be too late for the first censor.
+  A first version tested only for saturation, and so announced in the first three heights of an overload. `TestOverloadCostsOnlyTheExcess` then lost a round, as 12 of 24 seeds of its load do with either build.
+- **Still open.** Nothing is announced above 4 KiB, in a set above 256, by a validator that is saturated or has checked for a quarter of an interval, or while a root claims slow links, because every validator may then pull from the announcer. Between distant sites an adopted offer can be too late for the first censor.
 - **Tests.** `TestCensorLosesItsTurnsAlthoughOneVoterLacksTheBatch`, `TestStarvedVoterAdoptsAnAnnouncedBundle` and `TestFaultyAnnouncerGainsOnlyItsAllowanceAndNoReport`. `TestStarvedVoterReportsTheOmissionOfALargeBundle` is the expected failure.

@@ -59,10 +59,17 @@ func (m *Mempool) newAdoption() adoption {
 	return state
 }
 
-// announceOffers sends the first of offered to the validators that are no proposers, if this node is an announcer. Under load
-// the pools differ without any fault, and the recipients would pull what is already on its way.
+// isLoaded reports whether load can explain that the pools differ. The recipients of an announcement would then pull what is already
+// on its way. capacityMeter.isSaturated alone misses the first heights of an overload.
+func (m *Mempool) isLoaded() bool {
+	m.meter.addActivity(m.getNow(), 0)
+	return max(m.meter.busyTime, m.meter.lastBusyTime).Seconds() > fixedUtilization*getPeriod(m.view.Parameters.GetBlockInterval()) ||
+		m.meter.isSaturated(&m.view.Parameters)
+}
+
+// announceOffers sends the first of offered to the validators that are no proposers, if this node is an announcer.
 func (m *Mempool) announceOffers(offered []broadcast.Bundle) {
-	if m.audit.adoption.allowances[m.config.Self] == nil || m.meter.isSaturated(&m.view.Parameters) || m.config.Broadcast.AreLinksSlow() {
+	if m.audit.adoption.allowances[m.config.Self] == nil || m.isLoaded() || m.config.Broadcast.AreLinksSlow() {
 		return
 	}
 	var announced allowance
@@ -93,7 +100,7 @@ func (m *Mempool) finishOwnStep(pass *offerPass, offered []broadcast.Bundle) {
 // adoptBundles ignores the offers of a validator that is no announcer.
 func (m *Mempool) adoptBundles(announcer *source, bundles []broadcast.Bundle) {
 	state := &m.audit.adoption
-	if state.allowances[announcer.peer] == nil || len(bundles) == 0 || m.meter.isSaturated(&m.view.Parameters) {
+	if state.allowances[announcer.peer] == nil || len(bundles) == 0 || m.isLoaded() {
 		return
 	}
 	if !state.hasPassed {
