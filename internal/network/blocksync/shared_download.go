@@ -42,6 +42,8 @@ type sharedDownload struct {
 	id       uint32
 	key      objectKey
 	maxBytes int64
+	// oversizeFactor divides the time that a chunk earns, so that a false offer gains no time by its size.
+	oversizeFactor int64
 	// done runs on the loop, unless the download is removed first. source has sent chunk 0.
 	done func(chunks [][]byte, source *peer, err error)
 
@@ -123,7 +125,7 @@ func (s *sharedDownloader) suspendSharing(duration time.Duration) {
 
 // startDownload adds an object, whose objectBytes may be 0 if they are unknown. Its requests leave with the next sendRequests.
 func (s *sharedDownloader) startDownload(key objectKey, objectBytes, maxBytes int64, done func([][]byte, *peer, error)) *sharedDownload {
-	started := &sharedDownload{id: s.downloads.reserveID(), key: key, maxBytes: maxBytes, done: done, members: s.group.listMembers(key)}
+	started := &sharedDownload{id: s.downloads.reserveID(), key: key, maxBytes: maxBytes, oversizeFactor: 1, done: done, members: s.group.listMembers(key)}
 	started.setObjectBytes(objectBytes)
 	index := slices.IndexFunc(s.objects, func(other *sharedDownload) bool {
 		return key.kind == snapshotObject || (other.key.kind == key.kind && other.key.index > key.index)

@@ -192,7 +192,8 @@ func (s *sharedDownloader) recordLatency(latency time.Duration) {
 // recordArrival precedes the removal of the requests for the chunk of response.
 func (s *sharedDownloader) recordArrival(object *sharedDownload, response *chunkResponse, sender *peer) {
 	monitor := &s.monitor
-	monitor.hasArrival, monitor.delay = true, max(monitor.delay-ratelimit.GetCost(chunkBytes, minSharedBytesPerSecond)<<(2*monitor.timeoutCount), 0)
+	earnedTime := ratelimit.GetCost(chunkBytes, minSharedBytesPerSecond) << (2 * monitor.timeoutCount) / time.Duration(object.oversizeFactor)
+	monitor.hasArrival, monitor.delay = true, max(monitor.delay-earnedTime, 0)
 	if monitor.arrivalCount++; object.key.kind == sharedBlockObject {
 		monitor.delay = 0
 	}

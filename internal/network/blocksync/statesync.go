@@ -255,11 +255,8 @@ func (s *stateSync) estimateCost(source *peer) float64 {
 	return float64(s.local.getTarget()-source.snapshotHeight)*float64(max(s.blockBytes, chunkBytes)) + 2*float64(source.snapshotBytes)/float64(holderCount)
 }
 
-// getMaxSnapshotBytes bounds the memory that a false offer can fill, by the median size among the
-// offers, weighted by power.
-func (s *stateSync) getMaxSnapshotBytes() int64 {
-	const slackBytes = 64 << 20
-	var offers []*peer
+// listOffers returns the peers that offer a snapshot in ascending order of its size, and the median size, weighted by power, or 0.
+func (s *stateSync) listOffers() (offers []*peer, medianBytes int64) {
 	var totalWeight, weight types.Power
 	for _, entry := range s.peers.list {
 		if entry.snapshotHeight > 0 {
@@ -269,10 +266,29 @@ func (s *stateSync) getMaxSnapshotBytes() int64 {
 	slices.SortStableFunc(offers, func(left, right *peer) int { return cmp.Compare(left.snapshotBytes, right.snapshotBytes) })
 	for _, offer := range offers {
 		if weight += offer.power; 2*weight > totalWeight {
-			return min(max(s.config.MaxSnapshotBytes, s.getVouchedSnapshotBytes(offers)), 2*offer.snapshotBytes+slackBytes)
+			return offers, max(offer.snapshotBytes, 1)
 		}
 	}
-	return s.config.MaxSnapshotBytes
+	return offers, 0
+}
+
+// getMaxSnapshotBytes bounds the memory that a false offer can fill.
+func (s *stateSync) getMaxSnapshotBytes() int64 {
+	const slackBytes = 64 << 20
+	offers, medianBytes := s.listOffers()
+	if medianBytes == 0 {
+		return s.config.MaxSnapshotBytes
+	}
+	return min(max(s.config.MaxSnapshotBytes, s.getVouchedSnapshotBytes(offers)), 2*medianBytes+slackBytes)
+}
+
+// getOversizeFactor returns how many times snapshotBytes holds twice the median offer, and at least 1.
+func (s *stateSync) getOversizeFactor(snapshotBytes int64) int64 {
+	const minOversizeBytes = 4 << 20
+	if _, medianBytes := s.listOffers(); medianBytes > 0 {
+		return max(1, snapshotBytes/max(2*medianBytes, minOversizeBytes))
+	}
+	return 1
 }
 
 // getVouchedSnapshotBytes returns the size that the offers of over a third of the power reach, and so an honest one, or 0. offers ascend by size.
@@ -395,7 +411,7 @@ func (s *stateSync) fetchSnapshot(source *peer, proof *commitProof, snapshotByte
 			finish(err == nil)
 		})
 	})
-	s.download.holders = []*peer{source}
+	s.download.holders, s.download.oversizeFactor = []*peer{source}, s.getOversizeFactor(snapshotBytes)
 	s.shared.sendRequests()
 }
 
