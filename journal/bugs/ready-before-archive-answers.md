@@ -8,5 +8,5 @@
 - **Rejected.** Counting them as lost: after 30 s the node would blame its peers, and accept links from former validators.
 - **Cost.** An outage of the archive stops the rolling maintenance of pruning nodes, until a retry at most a minute after its end.
   Voting, admission, reads, `/servingz` and `/livez` do not depend on it.
-- **Limit.** A running node notices an outage only when a request fails; a silent archive takes three and a half minutes.
+- **Limit.** A running node notices an outage only when a request fails, and [makes one each minute](writer-is-ready-without-its-archive.md); a silent archive takes three and a half minutes.
 - **Tests.** `TestPrunedHeightsAreUncheckedUntilTheArchiveAnswers`, `TestFailedListingIsRetriedAndDoesNotStopArchiving`, `TestPrunedNodeServesButIsNotReadyUntilItsArchiveAnswers`.

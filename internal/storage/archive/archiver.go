@@ -86,7 +86,7 @@ type Archiver struct {
 	// manifestChecksum is that of the manifest that was last read or written, or zero if there was none.
 	manifestChecksum types.Hash
 	isManifestStale  bool
-	// manifestPollTime is when a node that only reads has last looked for a newer manifest.
+	// manifestPollTime is when the node has last looked for a newer manifest.
 	manifestPollTime time.Time
 	// nextPollHeight is the tip from which it looks again for an overdue segment.
 	nextPollHeight types.Height
@@ -287,7 +287,7 @@ func (a *Archiver) refreshManifest(ctx context.Context) error {
 		return err
 	}
 	err := a.recordLocation()
-	a.isManifestStale = err != nil
+	a.isManifestStale, a.manifestPollTime = err != nil, time.Now()
 	return err
 }
 

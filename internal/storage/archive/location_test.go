@@ -6,6 +6,8 @@ import (
 	"io"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -169,4 +171,17 @@ func TestRestoreAddsOnlyALocationWithAnArchiveToTheRecordedOnes(t *testing.T) {
 		}
 	}
 	requireNoError(t, NewArchiver(getConfig("/empty", newFaultyBucket())).ArchiveAndPrune(t.Context()))
+}
+
+func TestIdleWriterNoticesALostArchiveWithinThePollInterval(t *testing.T) {
+	n := createArchivedNode(t, nil).cloneNode()
+	synctest.Test(t, func(t *testing.T) {
+		requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+		n.archiver.Bucket = DirectoryBucket{FileSystem: crashfs.New(), Path: "archive"}
+		time.Sleep(manifestPollInterval)
+		if err := n.archiver.ArchiveAndPrune(t.Context()); !errors.Is(err, errEmptyLocation) {
+			t.Errorf("the error is %v, expected %v", err, errEmptyLocation)
+		}
+	})
+	n.requireLostHeights(store.Range{First: 1, Last: testPrunedHeight})
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 )
 
-// manifestPollInterval separates two reads of the manifest by a node that only reads, while no new segment is due. The next
-// segment is awaited at an interval that grows with its delay, up to the same value.
+// manifestPollInterval separates two reads of the manifest while no new segment is due. A node that only reads awaits the next
+// segment at an interval that grows with its delay, up to the same value.
 const manifestPollInterval = time.Minute
 
 // loadManifestReadOnly is loadManifest for a node that leaves every repair to the writer.
@@ -26,18 +26,17 @@ func (a *Archiver) loadManifestReadOnly(ctx context.Context) error {
 		return err
 	}
 	a.setManifest(manifest)
-	a.manifestPollTime = time.Now()
 	a.tryMarkUnlistedSegments(ctx, manifest)
 	return nil
 }
 
-// pollManifest looks for the writer's additions, if that is due.
+// pollManifest looks for the writer's additions and for the loss of the archive, if that is due.
 func (a *Archiver) pollManifest(ctx context.Context) error {
-	if a.isWriter || !a.isBranchChecked { // checkBranch must be able to reach the height that it waits for.
+	if !a.isBranchChecked { // checkBranch must be able to reach the height that it waits for.
 		return nil
 	}
 	dueHeight := a.manifest.getSegmentRange(a.manifest.LastHeight + 1).Last
-	if tip := a.Store.GetTip(); time.Since(a.manifestPollTime) < manifestPollInterval && (tip <= dueHeight || tip < a.nextPollHeight) {
+	if tip := a.Store.GetTip(); time.Since(a.manifestPollTime) < manifestPollInterval && (a.isWriter || tip <= dueHeight || tip < a.nextPollHeight) {
 		return nil
 	} else if tip > dueHeight {
 		a.nextPollHeight = tip + (tip-dueHeight)/2
