@@ -133,3 +133,13 @@ That is no gain. The changes help where machines differ or links matter, and a t
 | Largest validator, MB | 294; 288; 288 | 310; 310; 324 |
 
 The p99 is 9 to 54 ms higher in each pair. Which of the fixes costs that is untraced.
+
+**Profiles** of half of the validators were taken for 40 s on an idle machine of that size, with seed 11 and 50 s of load, at `c3755e9f`. The commits alternated; the host delayed the first run of 0.5.0 and the second of the new code.
+
+| | 0.5.0 | c3755e9f |
+|---|---|---|
+| p99, ms, with the profiler on | 2371; 1441; 1410 | 1472; 1591; 1505 |
+| µs of a validator for a transfer | 7.38; 6.36; 6.23 | 6.53; 6.84; 6.60 |
+
+The added time has no single cause. Of about 390 s of samples, allocation gained 5 s, copying 3 s, system calls 3 s, the storing of relayed bundles 4 s and the lookup of entries in the larger Ed25519 tables 2 s;
+these overlap, and come from different pairs. The [lookahead](lookahead.md) now does 66 s of the work, and joining its parts costs 3 s. Each is about 1%, so nothing was changed.
