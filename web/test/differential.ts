@@ -10,7 +10,7 @@ import { existsSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, 
 import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
 import { isDeepStrictEqual, parseArgs } from "node:util";
-import { Audit, formatJson, getExitStatus, isConsistent, parseAnchor, ProofError, verifyFiles } from "../verifier/index.js";
+import { Audit, formatJson, getAuditExitStatus, getExitStatus, parseAnchor, ProofError, verifyFiles } from "../verifier/index.js";
 import { listVectors, type Case } from "./cases.js";
 import { Forger } from "./forger.js";
 import { mutateFile } from "./mutation.js";
@@ -110,7 +110,7 @@ function runOwnVerifier({ anchor, files }: Case): Result {
       const audit = new Audit(parseAnchor(anchor));
       for (const [index, bytes] of files.entries()) audit.addFile(`proof${index}.json`, bytes);
       const report = audit.buildReport();
-      return { exitStatus: isConsistent(report) ? 0 : 1, verdict: parseVerdict(formatJson(report)) };
+      return { exitStatus: getAuditExitStatus(report), verdict: parseVerdict(formatJson(report)) };
     }
     const verdict = verifyFiles(parseAnchor(anchor), getElement(files, 0), files[1]);
     return { exitStatus: getExitStatus(verdict), verdict: parseVerdict(formatJson(verdict)) };

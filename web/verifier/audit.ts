@@ -278,7 +278,16 @@ export class Audit {
   }
 }
 
-/** Reports whether every file proves something and none conflicts with another, which is exit status 0. */
+/** Reports whether every file proves something and none conflicts with another. */
 export function isConsistent(report: AuditReport): boolean {
   return report.failures.length + report.forks.length + report.double_payments.length === 0;
+}
+
+/** Returns the exit status of the command for a directory, by docs/auditing.md. */
+export function getAuditExitStatus(report: AuditReport): number {
+  if (!isConsistent(report)) return 1;
+  const statuses = Object.keys(report.status_counts);
+  const hasStatus = (...names: string[]): boolean => names.some((name) => statuses.includes(name));
+  if (statuses.length === 0 || hasStatus("settled", "applied", "approved")) return 0;
+  return hasStatus("waiting", "pending") ? 3 : 4;
 }

@@ -9,8 +9,8 @@ import { labelErrors } from "./errors.js";
 import {
   Audit,
   formatJson,
+  getAuditExitStatus,
   getExitStatus,
-  isConsistent,
   MAX_FILE_BYTES,
   isReceiptSet,
   parseAnchor,
@@ -42,13 +42,13 @@ const USAGE = `Usage: node zuvaro-verify.mjs --genesis FILE (PROOF [PROOF2] | DI
 Checks a receipt, a commit proof, a balance proof or an evidence file against a genesis file or a
 checkpoint. Given two receipts, commit proofs or balance proofs, it finds the evidence between them, and any
 double payment. Given a directory, it checks each proof file in it, names what it skips, and exits with 0 only if each
-file proves something and they hold no fork and no double payment.
+file proves something and they hold no fork and no double payment; some of the receipts may have failed.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict, undetermined or untrusted.
 Exit status 2: usage error or unreadable file.
-Exit status 3: one valid receipt, of an instruction that was still open.
-Exit status 4: one valid receipt, of a payment or an action that failed.
+Exit status 3: no receipt has settled or taken effect, and an instruction was still open.
+Exit status 4: every receipt is of a payment or an action that failed.
 Exit status 5: double_payment.`;
 
 /** Reads at most one byte more than the limit, which the parser then refuses. */
@@ -143,7 +143,7 @@ async function runCommand(): Promise<number> {
   if (secondPath === undefined && (await stat(path)).isDirectory()) {
     const report = await auditDirectory(anchor, path);
     console.log(values.json ? formatJson(report) : formatAuditReport(report));
-    return isConsistent(report) ? 0 : 1;
+    return getAuditExitStatus(report);
   }
   const verdict = verifyFiles(
     anchor,

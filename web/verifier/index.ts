@@ -4,7 +4,7 @@
  */
 export type { Anchor } from "./anchor.js";
 export { parseAnchor } from "./anchor-file.js";
-export { Audit, isConsistent, type AuditReport, type Fork } from "./audit.js";
+export { Audit, getAuditExitStatus, isConsistent, type AuditReport, type Fork } from "./audit.js";
 export { ProofError } from "./errors.js";
 export { isReceiptSet, RECEIPT_SET_ADVICE, verifyFiles } from "./files.js";
 export { formatJson, MAX_FILE_BYTES } from "./json.js";

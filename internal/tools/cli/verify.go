@@ -25,13 +25,13 @@ Given two receipts, commit proofs or balance proofs, it builds and checks the ev
 settle one reference twice get the verdict double_payment, with no validator named.
 Given a receipt set, it checks every receipt in it. Given a directory, it checks each proof file and
 receipt set in it, and names what it skips. It then exits with 0 only if each of them proves something
-and they hold no fork and no double payment. A copy of a receipt counts once.
+and they hold no fork and no double payment; some of the receipts may have failed. A copy of a receipt counts once.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict, undetermined or untrusted.
 Exit status 2: usage error or unreadable file.
-Exit status 3: one valid receipt, of an instruction that was still open.
-Exit status 4: one valid receipt, of a payment or an action that failed.
+Exit status 3: no receipt has settled or taken effect, and an instruction was still open.
+Exit status 4: every receipt is of a payment or an action that failed.
 Exit status 5: double_payment.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, proofPaths []string) error {

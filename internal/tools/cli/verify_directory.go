@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
@@ -43,10 +44,27 @@ func auditFiles(command *cobra.Command, anchor *verify.Anchor, directory string,
 	} else {
 		err = report.WriteText(command.OutOrStdout())
 	}
-	if err == nil && report.GetExitCode() != 0 {
+	if err != nil {
+		return err
+	}
+	if report.GetExitCode() != 0 {
 		return &exitError{code: report.GetExitCode()}
 	}
-	return err
+	return checkAnySettled(report.StatusCounts)
+}
+
+// checkAnySettled returns an exit code as an error if statusCounts counts receipts, and none of them has settled or taken effect.
+func checkAnySettled(statusCounts map[string]int) error {
+	hasStatus := func(statuses ...types.Status) bool {
+		return slices.ContainsFunc(statuses, func(status types.Status) bool { return statusCounts[status.String()] > 0 })
+	}
+	switch {
+	case len(statusCounts) == 0 || hasStatus(types.StatusSettled, types.StatusApplied, types.StatusApproved):
+		return nil
+	case hasStatus(types.StatusWaiting, types.StatusPending):
+		return &exitError{code: exitOpen}
+	}
+	return &exitError{code: exitUnsettled}
 }
 
 // listProofFiles knows a file by its extension, or else by its content. It names the entries that it skips in warnings.

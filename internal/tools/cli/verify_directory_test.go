@@ -129,3 +129,26 @@ func TestVerifyAccountsForEveryFileAndLeg(t *testing.T) {
 	expectOutput(exitUnsettled, "insufficient_funds", proofs+"genesis.json", proofs+"valid/receipt-insufficient-funds.json")
 	expectOutput(exitDoublePayment, "double_payment", payments+"../genesis.json", payments+"paid-at-2.json", payments+"paid-at-5.json")
 }
+
+func TestAuditWithoutASettledReceiptDoesNotExitWithZero(t *testing.T) {
+	const proofs = "../../../vectors/proofs/"
+	for _, test := range []struct {
+		genesisName      string
+		receiptNames     []string
+		expectedExitCode int
+	}{
+		{"genesis.json", []string{"receipt-insufficient-funds.json"}, exitUnsettled},
+		{"genesis.json", []string{"receipt-insufficient-funds.json", "receipt-settled.json"}, 0},
+		{"genesis.json", []string{"receipt-action.json"}, 0},
+		{"genesis-4.json", []string{"receipt-waiting.json"}, exitOpen},
+	} {
+		directory := t.TempDir()
+		for _, name := range test.receiptNames {
+			chaintest.Must(0, os.WriteFile(filepath.Join(directory, name), chaintest.Must(os.ReadFile(proofs+"valid/"+name)), 0o600))
+		}
+		var output bytes.Buffer
+		if exitCode := Run(t.Context(), []string{"verify", "--genesis", proofs + test.genesisName, directory}, &output, &output); exitCode != test.expectedExitCode {
+			t.Errorf("%q: exit code %d with %q, expected %d", test.receiptNames, exitCode, output.String(), test.expectedExitCode)
+		}
+	}
+}
