@@ -120,7 +120,7 @@ A model that wrote none of these changes reviewed those of 0.5.0 and after. "Sta
 | `TestManyReferencesNeedNoLookupEach` | Weaker; only the test beside it counts so closely that a hedge matters | Default hedging again | |
 | `TestOnlyOverAThirdOfThePowerOverrulesTheClock` | The old rule [stalled the chain](bugs/slow-clock-stalls-chain.md); the two tests are as strict | Unchanged | They fail if a poll needs any power, a quarter, or more than all, and if it follows one refusal |
 | The format fixture adopts its mark | Weaker | The mark must first read as a copy. `.ci/upgrade-protocol-5.sh` runs original ones | |
-| Failed or delayed reads passed | Weaker | [One attempt and 30 s](bugs/checks-pass-without-coverage.md#unanswered-reads) | It found [a bug](bugs/last-refusal-chooses-the-error.md). An SDK that believes one other firm's refusal breaks only this check |
+| Failed or delayed reads passed | Weaker | [One attempt and 15 s](bugs/checks-pass-without-coverage.md#unanswered-reads) | It found [a bug](bugs/last-refusal-chooses-the-error.md). An SDK that believes one other firm's refusal breaks only this check |
 | A faulty validator could be named for any offense | Weaker in the scenarios; the black-box checker always needed the declared offense | Validator, height and class must be staged, also in pending evidence. A twin is a live replica, so it may commit any offense from its split on | `TestCheckerFailsAnAccusationOfAnHonestValidatorOrOfAnotherOffense` |
 | No test asserted the recovery times | A gap | `scenario recovery` | At 100 transfers a second on two cores, commits resumed within 0.4 s and votes within 1.9 s. Starved, commits resumed within 1.3 s. A start that takes 10 s longer fails it. Slower redials and fence retries do not, because its faults need neither |
 
@@ -142,3 +142,18 @@ A model that did not write these changes compared them by reading.
 | `TestMarkOfRelease050IsToldFromItsCopies` | Its plain copy gets a new lock file | Weaker. A copy that is made within 2 s of its marked block, beside the old lock file, now passes: [a power loss leaves an original like that](bugs/power-loss-makes-legacy-mark-a-copy.md) |
 
 `TestFilesOfEveryReleaseStillOpen` required two exported entries for each old one. A settled transfer now has [a third, for its payee](bugs/successor-pays-default-lookalike-twice.md); the count is still exact.
+
+## The review before release 0.6.0
+
+A model that wrote none of the changes read every removed line of the tests in 67 commits. It found the changes above, the simulator's new censor check and the format test's count as described.
+With complaints disabled, five scripted tests fail; but the censor check applied to only one block in 6,000 random seeds. Four changes were missing here.
+
+| Test | Change | Strictness |
+|---|---|---|
+| The required reads of a scenario | 30 s instead of 15 | Weaker without a failing run; 15 s are restored |
+| `TestChangedReferenceOfAPostIsRefused` | `trade affirm` settles a trade whose id looks changed | Weaker on purpose: [the refusal was a bug](bugs/affirm-refuses-reviewed-trade.md), which no release had |
+| `FuzzDecodeResults` | Decoding corrects old results | As strict after `54ba00fc` |
+| `TestDiskWithoutSpaceForCopiesIsPruned` | The capacity is raised before the size is checked | More assertions, with an easier setup |
+
+It also ran the 14 reproductions of 0.5.0's bugs that had been adapted to changed behaviour. Twelve were as strict. That of `counterparty-swaps-terms-before-affirm` passed on 0.5.0 too; its stricter copy fails there and holds now.
+That of [exit-zero-without-payment](bugs/exit-zero-without-payment.md) had lost an assertion, which led to a further fix.

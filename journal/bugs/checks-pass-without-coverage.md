@@ -16,7 +16,7 @@
   Of the 88, 51 were refused for a key that the firm did not have at the node's height, 17 for a skewed clock, and 20 ended with their client or the run.
   The scenario's own rotations and faults thus decide the share, so no threshold fits. Failing each read outside a declared fault would depend on a timeout, and the faults leave almost no gap.
 - **Fix.** Reads are treated as rows are: after the load, each failed one is repeated with the same arguments, while the faulty firm still lies. One that stays unanswered breaks `complete_record`.
-- **Later fix.** That passed a read which a faulty firm only delays, or fails at random. A scenario now ends with a span without faults, in which every read has one attempt and 30 s, or breaks `available_reads`.
+- **Later fix.** That passed a read which a faulty firm only delays, or fails at random. A scenario now ends with a span without faults, in which every read has one attempt and 15 s, or breaks `available_reads`.
+  For a while the limit was 30 s, because one read took 11.4 s with four clusters on two cores, and the SDK may replace a second silent node only after 16 s. No run had exceeded 15 s, so a model reviewer had it restored.
   So have the repeats, and three further reads of each kind, through new clients that do not yet distrust the faulty firm. The span found [a bug](last-refusal-chooses-the-error.md). The overload test has none, because its overload never ends.
-  The first limit was 15 s. No run exceeded it, but with four clusters on two cores one read took 11.4 s, and the SDK may by design replace a second silent node only after 16 s. Alone on two cores, the slowest took 1.6 s.
 - **Test.** `TestEveryDoctoredRecordIsCaught`, and `scenario client-faults`.

@@ -21,8 +21,8 @@ const (
 	// readsPerClient amortizes the verification of the genesis, which costs a pairing check a validator.
 	readsPerClient = 12
 	readTimeout    = 3 * time.Second
-	// maxReadDuration is two passes of the SDK over its nodes. While a response arrives slowly, it replaces silent ones only after 8 and 16 s.
-	maxReadDuration = 30 * time.Second
+	// maxReadDuration exceeds the time that the SDK gives a silent node for a read of history.
+	maxReadDuration = 15 * time.Second
 	// maxReadDelay bounds a reader's wait for the acknowledgement of a new height.
 	maxReadDelay     = 250 * time.Millisecond
 	evidenceTimeout  = 20 * time.Second

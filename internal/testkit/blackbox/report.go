@@ -29,7 +29,7 @@ const (
 	QuorumRequired     Promise = "quorum_required"      // No row is first sent and acknowledged within one outage.
 	SettlementRules    Promise = "settlement_rules"     // The stored outcomes follow ledgermodel.Chain.
 	OwnLegsOnly        Promise = "own_legs_only"        // A firm reads only the outcomes with its reference or its account.
-	AvailableReads     Promise = "available_reads"      // After the last fault, each read is answered at its first attempt, within 30 s.
+	AvailableReads     Promise = "available_reads"      // After the last fault, each read is answered at its first attempt, within 15 s.
 	RecoveryTimes      Promise = "recovery_times"       // After an isolated fault, commits resume within 5 s. A validator votes 10 s after a restart, and 30 s after a wipe.
 	CompleteRecord     Promise = "complete_record"
 )

@@ -19,8 +19,6 @@ const (
 	finalReaderCount    = 16
 	finalReadsPerClient = 4
 	targetReadInterval  = 50 * time.Millisecond
-	// targetReadTimeout exceeds the time that the SDK gives a silent node for a read of history.
-	targetReadTimeout = 15 * time.Second
 	// finalReadsPerKind is the number of further reads of each kind and target after the load.
 	finalReadsPerKind = 3
 	// maxListedHeights bounds the age of the first height of a past read.
@@ -72,7 +70,7 @@ func (f *clientFaults) drawRead(target *targetFirm, kind readKind, random *rand.
 
 // readAsTarget records the answer of one random read, or keeps the read for runFinalReads.
 func (f *clientFaults) readAsTarget(ctx context.Context, target *targetFirm, random *rand.Rand) {
-	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxReadDuration)
 	defer cancel()
 	if request, isPossible := f.drawRead(target, readKind(random.IntN(int(readKindCount))), random); isPossible && f.runTargetRead(ctx, target.getClient(), request) != nil {
 		f.mutex.Lock()
