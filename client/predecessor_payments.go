@@ -11,6 +11,8 @@ type PredecessorPayment struct {
 	HasSameTerms bool
 	// HasSamePayee says that it had the debit account and the amount, and credited some account of the query's CreditFirm.
 	HasSamePayee bool
+	// HasSameAmount says, unless HasSamePayee is set, that it was a message with the amount of the query, which has a MessageHash too.
+	HasSameAmount bool
 }
 
 // HasPredecessorUses reports whether the client has a reference file of the firm.
@@ -38,11 +40,16 @@ func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfe
 		return nil
 	}
 	spelling, use := file.FindSettledSpelling(transfer.Reference)
-	if payeeUse, isFound := file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()}); isFound {
+	payeeUse, hasSamePayee := file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()})
+	hasSameAmount := false
+	if !hasSamePayee && !transfer.Options.GetFields().MessageHash.IsZero() {
+		payeeUse, hasSameAmount = file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms()})
+	}
+	if hasSamePayee || hasSameAmount {
 		if use != payeeUse {
 			spelling = ""
 		}
-		return &PredecessorPayment{Position: payeeUse.Position, Reference: spelling, HasSamePayee: true}
+		return &PredecessorPayment{Position: payeeUse.Position, Reference: spelling, HasSamePayee: hasSamePayee, HasSameAmount: hasSameAmount}
 	}
 	if spelling == "" {
 		return nil

@@ -63,10 +63,17 @@ func (t *Transfer) GetTermsForPayee(payee FirmID) uint64 {
 	return t.hashTerms(0)&^(payeeMask|7) | uint64(payee)<<payeeShift | 4
 }
 
+// GetAmountTerms is GetTerms for two accounts 0, with 5 in bits 0 to 2. They are payee terms for any payee and any debit account,
+// which suits a message: it names no account, and its reference has a UETR.
+func (t *Transfer) GetAmountTerms() uint64 { return (&Transfer{Amount: t.Amount}).hashTerms(0)&^7 | 5 }
+
+// HasAmountTerms reports whether Terms is a result of GetAmountTerms.
+func (q ReferenceQuery) HasAmountTerms() bool { return q.Terms&7 == 5 }
+
 // GetPayee returns the firm of payee terms.
 func (q ReferenceQuery) GetPayee() FirmID { return FirmID(q.Terms & payeeMask >> payeeShift) }
 
-// HasPayeeTerms reports whether Terms is a result of GetPayeeTerms.
+// HasPayeeTerms reports whether Terms is a result of GetPayeeTerms or GetAmountTerms.
 func (q ReferenceQuery) HasPayeeTerms() bool { return q.Terms&6 == 4 }
 
 // GetReferenceQuery returns the query for t.
@@ -106,7 +113,9 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 // so one without a CreditFirm matches the payee terms of any firm.
 func (q ReferenceQuery) MatchesRow(row *Outcome) bool {
 	used := row.GetReferenceQuery()
-	if q.HasPayeeTerms() {
+	if q.HasAmountTerms() {
+		used.Terms = row.Transfer.GetAmountTerms()
+	} else if q.HasPayeeTerms() {
 		used.Terms = cmp.Or(row.Transfer.GetPayeeTerms(), row.Transfer.GetTermsForPayee(q.GetPayee()))
 	}
 	return q.IsDuplicateOf(used)

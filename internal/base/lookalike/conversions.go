@@ -16,8 +16,7 @@ var (
 	zeroFractionPattern = regexp.MustCompile(`^(\p{Sc}? ?\d+)[.,]0+( ?[%\p{Sc}]?)$`)
 	clockPattern        = regexp.MustCompile(`^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?):(\d\d)(?:(:\d\d)(?:[.,]0+)?)?(?: ?([AaPp])[Mm])?(?:Z| UTC| ?[+-]\d\d:?\d\d)?$`)
 	// serialPattern matches a spreadsheet's number of days, which is less than 1 for a time without a date.
-	serialPattern      = regexp.MustCompile(`^(?:0|[345]\d{4})(?:[.,]\d+)?$`)
-	roundedDatePattern = regexp.MustCompile(`^20\d\d(0[1-9]|1[0-2])[0-3]\d([.,]\d?[1-9])?$`)
+	serialPattern = regexp.MustCompile(`^(?:0|[345]\d{4})(?:[.,]\d+)?$`)
 	// namedDatePattern matches a day and a word in either order, and an optional year.
 	namedDatePattern = regexp.MustCompile(`^(?:(\d\d?)[-/. ]+(\pL+)\.?|(\pL+)[-/. ]+(\d\d?))(?:[-/., ]+(\d\d|\d{4}))?$`)
 	// dayMonthPattern and monthYearPattern take any word for a month, because no list has the names of every locale.
@@ -45,7 +44,7 @@ func (f *OriginalFinder) appendUnconvertedTexts(texts []string, text string) []s
 			texts = append(texts, digits)
 		}
 	}
-	texts = appendUnroundedDates(appendFractionSpellings(texts, text), text)
+	texts = appendFractionSpellings(texts, text)
 	// The patterns are slow, and these two values exclude most of them.
 	letterRunCount, isClock := countLetterRuns(text), strings.Contains(text, ":")
 	switch firstOther := strings.IndexFunc(text, isNotDigit); {
@@ -119,21 +118,6 @@ func appendFractionSpellings(texts []string, text string) []string {
 		if numerator := math.Round(value * denominator); math.Abs(numerator/denominator-value) < 1e-7 {
 			return append(texts, fmt.Sprintf("%s %.0f/%.0f", whole, numerator, denominator))
 		}
-	}
-	return texts
-}
-
-// appendUnroundedDates appends the dates with a sequence number, such as 20270110.001, that the format General rounds to text.
-// It keeps 11 characters, which are two decimal places here.
-func appendUnroundedDates(texts []string, text string) []string {
-	const layout = "20060102"
-	if len(text) < len(layout) || len(text) > len(layout+".00") || !roundedDatePattern.MatchString(text) {
-		return texts
-	}
-	date, fraction := text[:len(layout)], strings.TrimLeft(text[len(layout):], ".,")
-	rounded := parseDigits((fraction + "000")[:3])
-	for number := max(rounded-5, 1); number < rounded+5; number++ {
-		texts = append(texts, fmt.Sprintf("%s.%03d", date, number))
 	}
 	return texts
 }

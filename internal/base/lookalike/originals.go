@@ -38,19 +38,22 @@ type OriginalFinder struct {
 	hasNames bool
 	// describedConversionCount is the used part of maxDescribedConversionCount.
 	describedConversionCount int
+	rounding                 roundingSearch
 }
 
 // NewOriginalFinder returns the finder for a file with references.
-func NewOriginalFinder(references iter.Seq[string]) OriginalFinder {
+func NewOriginalFinder(references iter.Seq[string]) (finder OriginalFinder) {
 	words := map[string]bool{}
 	for reference := range references {
+		if finder.rounding.addReference(reference); finder.hasNames {
+			continue
+		}
 		if word, _ := splitMonthYear(reference); word != "" {
-			if words[word] = true; len(words) > maxMonthWordCount {
-				return OriginalFinder{hasNames: true}
-			}
+			words[word] = true
+			finder.hasNames = len(words) > maxMonthWordCount
 		}
 	}
-	return OriginalFinder{}
+	return finder
 }
 
 // ListOriginals returns the texts from which a marker, a note or a spreadsheet's conversion makes reference, up to their
@@ -63,13 +66,19 @@ func (f *OriginalFinder) ListOriginals(reference string) []string {
 	var originals []string
 	for text, isMarker := range iterateUnmarkedTexts(reference) {
 		if originals = append(originals, text); isMarker {
-			originals = f.appendUnconvertedTexts(originals, text)
+			originals = appendUnroundedNumbers(f.appendUnconvertedTexts(originals, text), text, 0)
 		} else if count := len(originals); f.describedConversionCount < maxDescribedConversionCount {
-			originals = f.appendUnconvertedTexts(originals, text)
+			originals = appendUnroundedNumbers(f.appendUnconvertedTexts(originals, text), text, 0)
 			f.describedConversionCount += len(originals) - count
 		}
 	}
-	if originals = f.appendUnconvertedTexts(originals, reference); len(originals) == 0 {
+	// The unrounded numbers are distinct, and too many for the search of removeLookalikes.
+	return appendUnroundedNumbers(removeLookalikes(f.appendUnconvertedTexts(originals, reference), reference), reference, f.rounding.getLostDigitCount(reference))
+}
+
+// removeLookalikes removes from originals each lookalike of reference or of an earlier element.
+func removeLookalikes(originals []string, reference string) []string {
+	if len(originals) == 0 {
 		return nil
 	}
 	// Hashes of the folded forms save an allocation for each original. The seed is random, so no input makes them collide.

@@ -1,8 +1,8 @@
 package lookalike_test
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -124,9 +124,44 @@ func TestAnyWordsAroundAReferenceAreANote(t *testing.T) {
 }
 
 func TestRoundedDecimalNumberHasItsOriginal(t *testing.T) {
+	for original, rounded := range map[string]string{
+		"1234567.1234567": "1234567.123", "1234567.1235": "1234567,124", "999999.999996": "1000000", "1234567.0001": "1234567", "2027011012.1": "2027011012", "0.1234567891": "0.123456789",
+	} {
+		expectOriginal(t, rounded, original, true)
+	}
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 10 {
+		wholeCount := 1 + random.IntN(9)
+		value := (1 + 8*random.Float64()) * math.Pow10(wholeCount-1)
+		expectOriginal(t, strings.TrimRight(fmt.Sprintf("%.*f", 10-wholeCount, value), "0"), fmt.Sprintf("%.*f", 11-wholeCount+random.IntN(5), value), true)
+	}
+	for _, unrelated := range []string{"1234567.122", "1234567.124", "1234567.1235"} {
+		expectOriginal(t, "1234567.123", unrelated, false)
+	}
+}
+
+func TestLargeFileSearchesItsFirstAndLastRoundedNumbersInFull(t *testing.T) {
+	const rowCount, maxOriginalCount = 1000, 310_000
+	var references []string
+	for index := range rowCount {
+		references = append(references, fmt.Sprint(1234000+index, ".123"))
+	}
+	finder, count, missedCount := lookalike.NewOriginalFinder(slices.Values(references)), 0, 0
+	for index, reference := range references {
+		originals := finder.ListOriginals(reference)
+		isFound := slices.Contains(originals, reference+"4567")
+		if count += len(originals); !slices.Contains(originals, reference+"45") || (!isFound && (index == 0 || index == rowCount-1)) {
+			t.Fatalf("%q lacks an original", reference)
+		} else if !isFound {
+			missedCount++
+		}
+	}
+	if count > maxOriginalCount {
+		t.Errorf("%d references have %d originals, expected at most %d", rowCount, count, maxOriginalCount)
+	}
 	var violation error
-	if !isRefused("1234567.123", []string{"1234567.1234567"}) {
-		violation = errors.New("1234567.123 pays again after 1234567.1234567")
+	if missedCount > 0 {
+		violation = fmt.Errorf("%d rows that have lost four digits pay again between two new rows", missedCount)
 	}
 	knownissue.ExpectFailure(t, "rounded-decimal-reference-pays-twice", violation)
 }

@@ -75,9 +75,14 @@ func (r *entryRuns) addUse(query types.ReferenceQuery, use Use) {
 // Add adds one use.
 func (b *Builder) Add(query types.ReferenceQuery, use Use) { b.entries.addUse(query, use) }
 
-// AddPayeeKeys follows Add for the use of transfer, whose credit account belongs to payee. Its payee terms then find it too.
+// AddPayeeKeys follows Add for the use of transfer, whose credit account belongs to payee. Its payee terms then find it too,
+// and so do the amount terms of a message.
 func (b *Builder) AddPayeeKeys(transfer *types.Transfer, payee types.FirmID, use Use) {
-	for _, key := range listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetTermsForPayee(payee)}) {
+	keys := listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetTermsForPayee(payee)})
+	if !transfer.Options.GetFields().MessageHash.IsZero() {
+		keys = append(keys, listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms()})...)
+	}
+	for _, key := range keys {
 		b.entries.unsorted = append(b.entries.unsorted, newEntry(key, use))
 	}
 }

@@ -132,7 +132,19 @@ func TestChangedReturnIDOfAMessageFileIsRefused(t *testing.T) {
 		expectText(t, submitReturn(2, id), `/RETURN-2027-0001"`)
 	}
 	submitReturn(0, "RETURN-2027-0002")
-	expectBalance(t, c.Directory, "201", "1002500.00")
+	const longID = "Ret-20270110-00000000000000001a"
+	for original, changedIDs := range map[string][]string{
+		"000123": {"123", "123.0", "'123", "PAID 123"}, "'77": {"77"}, "4.50": {"4,5"}, "12345678901234567": {"1.23457E+16", "12345678901234500"}, longID: {strings.ToUpper(longID)},
+	} {
+		submitReturn(0, original)
+		for _, id := range changedIDs {
+			expectText(t, submitReturn(2, id), "spreadsheet")
+		}
+		submitReturn(0, original)
+	}
+	submitReturn(0, "124")
+	submitReturn(0, "'2027011000000010")
+	expectBalance(t, c.Directory, "201", "1011250.00")
 }
 
 func TestOnlyTheEarlierPaymentItselfExemptsAMarkedRow(t *testing.T) {

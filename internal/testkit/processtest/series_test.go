@@ -23,7 +23,7 @@ func TestNextReferenceOfASeriesIsNotRefused(t *testing.T) {
 		{"FEE", "FEE 10/01", "FEE 10/02"},
 	}
 	const maxLength, firmCount = 12, 4
-	for _, format := range []string{"INV-%d", "%d", "%06d", "rent %d", "2027-%02d", "2027-%02d-01", "2027-01-%02d", "7.%d1", "%d:30", "row-%d", "20270110.%03d"} {
+	for _, format := range []string{"INV-%d", "%d", "%06d", "rent %d", "2027-%02d", "2027-%02d-01", "2027-01-%02d", "7.%d1", "%d:30", "row-%d", "20270110.%03d", "123456.%04d"} {
 		var references []string
 		for number := 1; number <= maxLength; number++ {
 			references = append(references, fmt.Sprintf(format, number))
@@ -59,4 +59,14 @@ func TestNoteThatOnlyCountsIsRefused(t *testing.T) {
 		}
 	}
 	knownissue.ExpectFailure(t, "counting-note-pays-twice", violation)
+}
+
+func TestRoundedDecimalReferenceIsRefused(t *testing.T) {
+	c := startConsortium(t)
+	c.submitRows(0, "", "101,201,1,USD,1234567.1234567", "101,201,1,USD,7654321.0001")
+	expectText(t, c.submitRows(2, "", "101,201,1,USD,1234567.123"), `has made of "1234567.1234567"`)
+	expectText(t, c.submitRows(2, "", "101,201,1,USD,7654321"), `has made of "7654321.0001"`)
+	c.submitRows(0, "", "101,201,1,USD,1234567.124", "101,201,2,USD,1234567.123")
+	c.runOnline(3, "instruction post 201:101:1.00:USD --deadline 1h --firm firm00 --reference 2345678.7654321")
+	expectText(t, c.runOnline(2, "instruction post 201:101:1.00:USD --deadline 1h --firm firm00 --reference 2345678.765"), `has made of "2345678.7654321"`)
 }

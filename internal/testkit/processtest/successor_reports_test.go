@@ -67,15 +67,26 @@ func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
 			"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(sample)
 	}
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn("Ret-1")))
+	// This return debits another default account than the later messages.
+	c.runOnline(0, "account set-default 102 --firm firm00")
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn("Back-A")))
+	c.runOnline(0, "account set-default 101 --firm firm00")
 	c.runOnline(0, "account set-default 202 --firm firm01")
-	startGateway(t, c.Directory, "firm00").expectAnswer(gatewayMessagesPath, formatReturn("RET-1"), "AM05", "lookalike")
+	predecessorGateway := startGateway(t, c.Directory, "firm00")
+	for _, id := range []string{"RET-1", "bACK-A"} {
+		predecessorGateway.expectAnswer(gatewayMessagesPath, formatReturn(id), "AM05", "lookalike")
+		c.runOnline(1, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn(id)))
+		c.runOnline(2, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn("PAID "+id)))
+	}
 	height := c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
 	genesisPath, _ := c.foundSuccessor("--height " + height)
 	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
 	g := startConfiguredGateway(t, "--config", configPath)
-	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", writeTemporaryFile(t, "return.xml", formatReturn("RET-1")), configPath), "of an earlier chain")
-	g.expectAnswer(gatewayMessagesPath, formatReturn("RET-1"), "400 Bad", "earlier chain")
+	for _, id := range []string{"RET-1", "bACK-A"} {
+		expectText(t, runCommand(t, 2, "transfer submit %s --config %s", writeTemporaryFile(t, "return.xml", formatReturn(id)), configPath), "of an earlier chain")
+		g.expectAnswer(gatewayMessagesPath, formatReturn(id), "400 Bad", "earlier chain")
+	}
 	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-1"), "<TxSts>ACCC<")
 	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-2"), "<TxSts>ACCC<")
 	const terms = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt><InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>`

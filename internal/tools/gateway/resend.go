@@ -20,7 +20,7 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
 		return message.ListTransfers(directory, g.getDefaultDeadline())
 	})
-	// A lookalike of an RtrId is no conflict if it credited an earlier default account, so a return needs the lookup first.
+	// A lookalike of an RtrId is no conflict if it used an earlier default account, so a return needs the lookup first.
 	if isBadRequest(err) || (err == nil && message.IsReturn()) {
 		transfers, err = g.restoreTransfers(ctx, message)
 	}
@@ -76,7 +76,8 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 		if payment.NameErr != nil {
 			return nil, newBadRequestError("line %d: %w", message.Transactions[index].Line, payment.NameErr)
 		}
-		if earlier := g.Client.FindPredecessorPayment(g.Firm, &payment.Transfer, message.IsReturn()); earlier != nil && earlier.HasSamePayee && earlier.Reference != payment.Reference {
+		if earlier := g.Client.FindPredecessorPayment(g.Firm, &payment.Transfer, message.IsReturn()); earlier != nil && (earlier.HasSamePayee || earlier.HasSameAmount) &&
+			earlier.Reference != payment.Reference {
 			return nil, newBadRequestError("line %d: a return of that amount with a lookalike of this RtrId has settled on an earlier chain", message.Transactions[index].Line)
 		}
 		if err := cmp.Or(payment.LookupErr, g.checkOwnership(ctx, payment.Debit)); err != nil {

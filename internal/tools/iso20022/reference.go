@@ -3,8 +3,13 @@ package iso20022
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 )
 
 const (
@@ -42,6 +47,45 @@ func (m *Message) ListReturnIDs() map[string]string {
 func ReplaceReturnID(reference, returnID string) string {
 	uetr, _ := findUETR(reference)
 	return getReturnReference(uetr, returnID)
+}
+
+// AddReturnIDSpellings appends to originals the lookalikes of them and of returnID that the ledger does not find: it folds a number
+// and a text marker only as a whole reference, and cannot fold an id that is hashed.
+func AddReturnIDSpellings(originals []string, returnID string) []string {
+	isListed := map[string]bool{returnID: true}
+	for _, text := range append([]string{returnID}, originals...) {
+		spellings := lookalike.ListNumberSpellings(text, maxIDLength)
+		if unmarked := strings.Trim(text, `='"`); text == returnID {
+			spellings = append(spellings, unmarked, "'"+unmarked, `="`+unmarked+`"`)
+		}
+		if len(text) > maxVerbatimIDLength {
+			spellings = append(spellings, lookalike.ListCaseSpellings(text)...)
+		}
+		for _, spelling := range spellings {
+			if spelling != "" && spelling != text && !isListed[spelling] {
+				originals, isListed[spelling] = append(originals, spelling), true
+			}
+		}
+	}
+	return originals
+}
+
+// CheckReturnIDs returns, by index of the transactions of m, the refusal of each RtrId that has lost digits in a spreadsheet.
+// It stands only if that return is unused. One long number that is exact shows that none is rounded.
+func (m *Message) CheckReturnIDs() map[int]error {
+	hasExactLongNumber := slices.ContainsFunc(m.Transactions, func(t Transaction) bool {
+		isLong, mayBeRounded := lookalike.CheckPrecision(t.transactionID)
+		return isLong && !mayBeRounded
+	})
+	refusals := map[int]error{}
+	for index := 0; index < len(m.Transactions) && m.IsReturn(); index++ {
+		id := m.Transactions[index].transactionID
+		if err := lookalike.CheckDamage(id); errors.Is(err, lookalike.ErrExponent) || (errors.Is(err, lookalike.ErrRounded) && !hasExactLongNumber) {
+			// The cause is not wrapped, so a used id stays a repeat: only a further return of one payment can round to it.
+			refusals[index] = fmt.Errorf("RtrId %q %s", id, err.Error())
+		}
+	}
+	return refusals
 }
 
 // findUETR returns the UETR of the reference of a payment or a return, and "" for any other reference.

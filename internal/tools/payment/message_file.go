@@ -56,8 +56,11 @@ func ReadMessageFile(path string, agents iso20022.Agents, firms *Firms, options 
 			return nil, err
 		}
 		payments, err := message.ListPayments(directory, time.Time{})
+		damageErrors := message.CheckReturnIDs()
 		for index, payment := range payments {
-			file.Rows = append(file.Rows, tablefile.TransferRow{Transfer: payment.Transfer, Line: message.Transactions[index].Line, HasDefaultCredit: true, NameErr: payment.NameErr})
+			file.Rows = append(file.Rows, tablefile.TransferRow{
+				Transfer: payment.Transfer, Line: message.Transactions[index].Line, HasDefaultCredit: true, NameErr: payment.NameErr, DamageErr: damageErrors[index],
+			})
 		}
 		file.message, file.directory = message, directory
 		return file, err

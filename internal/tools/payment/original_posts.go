@@ -130,14 +130,18 @@ func CheckOriginalPosts(ctx context.Context, c *client.Client, firm string, requ
 				}
 			}
 		}
-		if len(originals) >= lookupRowCount || index == len(check.posts)-1 {
-			if originals, err = check.selectUsedOriginals(ctx, originals); err == nil {
-				err = check.compareLegs(ctx, originals, refusals)
+		if len(originals) < lookupRowCount && index < len(check.posts)-1 {
+			continue
+		}
+		for chunk := range slices.Chunk(originals, lookupRowCount) { // Each original has a query for each leg.
+			if chunk, err = check.selectUsedOriginals(ctx, chunk); err == nil {
+				err = check.compareLegs(ctx, chunk, refusals)
 			}
-			if originals = nil; err != nil {
+			if err != nil {
 				return nil, fmt.Errorf("look up earlier posts: %w", err)
 			}
 		}
+		originals = nil
 	}
 	return refusals, nil
 }

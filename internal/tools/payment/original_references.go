@@ -28,6 +28,9 @@ func (h *historyCheck) findTypedText(reference string) (text string, getReferenc
 func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm string, row *tablefile.TransferRow) []string {
 	text, _ := h.findTypedText(row.Reference)
 	originals := finder.ListOriginals(text)
+	if h.file.message != nil && text != "" {
+		originals = iso20022.AddReturnIDSpellings(originals, text)
+	}
 	if row.HasDefaultCredit && text != "" && h.client.HasPredecessorUses(firm) {
 		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
 	}
