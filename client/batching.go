@@ -55,8 +55,8 @@ type outgoingBatch struct {
 	// refusal is the latest permanent error, and refusalCount counts them among the failures.
 	refusal      error
 	refusalCount int
-	// refusingNodes sent those errors, and repeatingNodes the status repeated_batch. Each holds a node once.
-	refusingNodes, repeatingNodes []*node
+	// refusingNodes sent those errors, repeatingNodes the status repeated_batch, and duplicateNodes a duplicate in a draft. Each holds a node once.
+	refusingNodes, repeatingNodes, duplicateNodes []*node
 }
 
 func (b *outgoingBatch) getQueue() *firmQueue { return b.entries[0].queue }

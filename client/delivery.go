@@ -251,6 +251,7 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		return
 	}
 	d.lastErr = err
+	d.queue.latestFailure.Store(&timedError{err, time.Now()})
 	batch.setAttempt(nil)
 	code := getErrorCode(err)
 	// A node lacks the history if it cannot read the block of a probable use.
@@ -345,6 +346,13 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 		}
 		return
 	}
+	// Other salts may be those of another draft with these rows, so only a quorum's word shows that this one has executed.
+	if hasStatus(types.StatusDuplicateReference) && batch.entries[0].isCosigned() && batch.entries[0].findFirm() != nil && !result.hasOwnSalts() {
+		if batch.duplicateNodes = appendNodeOnce(batch.duplicateNodes, a.node); !d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.duplicateNodes) {
+			d.handleFailure(a, batch, fmt.Errorf("node %s answered %s at height %d", a.node.URL, types.StatusDuplicateReference, header.Context.Height))
+			return
+		}
+	}
 	d.markDone(batch)
 	entryAttempt := cmp.Or(a.watched, a)
 	entryAttempt.node.receiptHeight.Store(uint64(header.Context.Height))
@@ -358,11 +366,15 @@ func (d *delivery) handleOutcomes(a *attempt, result *batchResult) {
 	d.rechecks = append(d.rechecks, d.finishBatch(result)...)
 }
 
+// hasOwnSalts reports whether the client's own signing of the batch has executed. Its rows have consecutive positions, so the first decides.
+func (r *batchResult) hasOwnSalts() bool {
+	return r.batch.entries[0].signedRows.hasSalt(0, r.outcomes.Outcomes[r.offset].Salt)
+}
+
 // finishBatch reports the outcomes of result, and returns the entries that need another reference check instead.
 func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 	outcomes, offset := result.outcomes, result.offset
-	// The rows of a batch have consecutive positions, so the salt of the first shows whose batch has executed.
-	isOwnBatch := result.batch.entries[0].signedRows.hasSalt(0, outcomes.Outcomes[offset].Salt)
+	isOwnBatch := result.hasOwnSalts()
 	var finishedRowCount, work int64
 	for _, e := range result.batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
@@ -372,9 +384,7 @@ func (d *delivery) finishBatch(result *batchResult) (rechecks []*entry) {
 		} else if index := slices.IndexFunc(leaves, isDuplicateOutcome); index >= 0 && e.isCosigned() {
 			// A batch executes once, and a draft is not signed again. So it has failed for good, unless the check shows a repeat.
 			e.refusal = fmt.Errorf("%w: %q of the draft, or too many of its lookalikes; its firms must sign a new draft", ErrReferenceUsed, leaves[index].GetReference())
-			if rechecks = append(rechecks, e); isOwnBatch { // Other salts may be those of another draft, so this one must expire first.
-				e.requiredHeight = outcomes.Confirmation.GetHeight()
-			}
+			e.requiredHeight, rechecks = outcomes.Confirmation.GetHeight(), append(rechecks, e)
 		} else if hasUnusedReference(leaves) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.

@@ -38,6 +38,8 @@ type firmQueue struct {
 	foreignNodes foreignNodeSet
 	// checks is nil in the queue of the drafts for which the client holds no key.
 	checks *checkQueue
+	// latestFailure is that of any attempt to deliver a batch, or nil.
+	latestFailure atomic.Pointer[timedError]
 
 	// The remaining fields require the dispatcher's mutex. lingering has lingeringCount references, and goes to entries when the linger ends.
 	lingering, entries []*entry

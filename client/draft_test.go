@@ -157,3 +157,34 @@ func TestRepeatedDraftHasTheStatusOfItsEnd(t *testing.T) {
 	f.endRows(types.StatusSettled, row)
 	f.requireStatus(client.StatusSettled, chaintest.Must(f.newClient(0).SubmitDraft(t.Context(), draft))...)
 }
+
+func TestConflictingDraftIsRefusedWithinItsWindowAtEachSubmission(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	draft := chaintest.Must(f.signDraft(f.newDraft("a", "b"), 0, 1))
+	f.settle(f.newClient(1), newRow(1, "b", 1))
+	for submission := range 3 {
+		if submission == 2 {
+			f.nodes[0].kill()
+		}
+		if result := chaintest.Must(f.newClient(0).SubmitDraft(t.Context(), draft))[0]; result.Status != client.StatusRefused || !errors.Is(result.Err, client.ErrReferenceUsed) {
+			t.Errorf("the result of submission %d is %s, %v; expected a refusal for a used reference", submission+1, result.Status, result.Err)
+		}
+	}
+}
+
+// A co-signer can make a copy of the rows fail for too many lookalikes, and the draft itself execute later.
+func TestOneForeignNodeCannotRefuseADraftWithTheDuplicateOfACopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	draft := chaintest.Must(f.signDraft(f.newDraft("a", "b"), 0, 1))
+	f.nodes[0].kill()
+	f.setFaults(nodeFaults{forgedStatus: types.StatusDuplicateReference}, 1)
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND}}, 2, 3)
+	results := make(chan []client.Result, 1)
+	go func(c *client.Client) { results <- chaintest.Must(c.SubmitDraft(t.Context(), draft)) }(f.newClient(0))
+	f.waitUntil(func() bool { return f.nodes[1].submissionCount.Load() > 0 })
+	f.waitForBlocks(10)
+	f.setFaults(nodeFaults{}, 2, 3)
+	f.requireStatus(client.StatusSettled, <-results...)
+}

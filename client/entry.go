@@ -24,6 +24,8 @@ type row struct {
 	earlierUseErr error
 	// isUndecided says that the latest check had neither a quorum nor a receipt for the reference.
 	isUndecided bool
+	// isUseUnconfirmed says that an index has named firstUse without reading its block.
+	isUseUnconfirmed bool
 	// isReferenceOriginal is Transfer.IsReferenceOriginal.
 	isReferenceOriginal bool
 	// isPositionOnly marks a row without a reference, which asks for whatever outcome is at firstUse.

@@ -144,6 +144,51 @@ func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
 	}
 }
 
+// Another run may have signed the row at any height that this one has checked, so its batch can outlast the refused one.
+func TestRefusalWaitsUntilAnotherSubmissionOfTheRowCannotExecute(t *testing.T) {
+	t.Parallel()
+	const window = 100
+	f := newFixture(t, window)
+	c := f.newSubmitFirstClient(client.Options{})
+	f.setFaults(nodeFaults{dropsBatches: true})
+	commitBlocks := func(count int) {
+		f.update(func() {
+			for f.isStalled = false; count > 0; count-- {
+				f.commitBlock()
+			}
+			f.isStalled = true
+		})
+	}
+	countChecks := func() (count int64) {
+		for _, node := range f.nodes {
+			count += node.checkCount.Load()
+		}
+		return count
+	}
+	commitBlocks(0)
+	results, checkedCount := make(chan []client.Result, 1), f.nodes[0].uncheckedBatchCount.Load()
+	go func() { results <- f.settle(c, newRow(0, "a", 1)) }()
+	// The own node checks the batch, at a height that the client does not learn. Then every node refuses it.
+	f.waitUntil(func() bool { return f.nodes[0].uncheckedBatchCount.Load() > checkedCount })
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER}, submitTimeout: time.Nanosecond})
+	submissionCount := f.getSubmissionCount()
+	f.waitUntil(func() bool { return f.getSubmissionCount() > submissionCount+4 })
+	checkCount := countChecks()
+	commitBlocks(window + 1)
+	f.waitUntil(func() bool { return len(results) > 0 || countChecks() > checkCount+4 })
+
+	f.setFaults(nodeFaults{})
+	other := make(chan []client.Result, 1)
+	go func(c *client.Client) { other <- f.settle(c, newRow(0, "a", 1)) }(f.newClient(0))
+	f.waitUntil(func() (isPooled bool) {
+		f.update(func() { isPooled = len(f.pool) > 0; f.isStalled = !isPooled })
+		return isPooled
+	})
+	own := <-results
+	f.requireStatus(client.StatusSettled, own...)
+	f.requireSamePositions(<-other, own)
+}
+
 func TestIndexThatIsStaleOrHasAGapCausesNoSecondPayment(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string]nodeFaults{"stale": {frozenHeight: 1}, "gap": {firstIndexedHeight: 2 * shortWindow}} {

@@ -65,6 +65,9 @@ type nodeFaults struct {
 	checkDelay   time.Duration
 	checkError   zuvarov1.ErrorCode
 	rewriteCheck func(*zuvarov1.CheckReferencesResponse)
+	// A check of more than maxConfirmedCount references, if that is set, names unconfirmedUse for each.
+	maxConfirmedCount int
+	unconfirmedUse    types.Position
 	// lookupError fails each GetTransfer.
 	lookupError zuvarov1.ErrorCode
 	// checkReceiptRequest, if set, precedes each GetReceipts. Its error is the answer.
@@ -361,6 +364,11 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 			}
 		}
 	})
+	if count := len(request.Msg.GetReferences()); faults.maxConfirmedCount > 0 && count > faults.maxConfirmedCount {
+		for index := range uint32(count) {
+			response.UsedReferences = append(response.UsedReferences, &zuvarov1.UsedReference{ReferenceIndex: index, Position: newPosition(faults.unconfirmedUse), IsUnconfirmed: true})
+		}
+	}
 	if faults.rewriteCheck != nil {
 		faults.rewriteCheck(response)
 	}

@@ -24,10 +24,66 @@ func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers [
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
-	return c.fetchRowResults(ctx, rows[0].firm, rows)
+	results, err := c.fetchRowResults(ctx, rows[0].firm, rows)
+	if err != nil {
+		return nil, err
+	}
+	var undecidedIndexes []int
+	for index, r := range rows {
+		// The receipt of a probable use can show another payment. One that has timed out shows that no block can be read.
+		first := results[index].GetOutcome()
+		if r.isUseUnconfirmed && ((first == nil && !errors.Is(results[index].Err, ErrTimeout)) || (first != nil && mayHideUse(first, &r.transfer))) {
+			undecidedIndexes = append(undecidedIndexes, index)
+			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("the index could not read the lookalikes of reference %q in time; try again", r.transfer.Reference)}
+		}
+	}
+	confirmedIndexes := c.confirmUses(ctx, rows, undecidedIndexes)
+	confirmedResults, err := c.fetchRowResults(ctx, rows[0].firm, selectRows(rows, confirmedIndexes))
+	if err != nil {
+		return nil, err
+	}
+	for offset, index := range confirmedIndexes {
+		results[index] = confirmedResults[offset]
+	}
+	return results, nil
+}
+
+func selectRows(rows []*row, indexes []int) []*row {
+	selected := make([]*row, len(indexes))
+	for offset, index := range indexes {
+		selected[offset] = rows[index]
+	}
+	return selected
+}
+
+// confirmUses asks again about the rows at indexes, and returns the indexes whose answers are now confirmed. An index reads blocks for
+// a limited time, so each round omits the confirmed rows, and one that confirms none is followed by one with half as many.
+func (c *Client) confirmUses(ctx context.Context, rows []*row, indexes []int) (confirmedIndexes []int) {
+	ctx, cancel := c.newCallContext(ctx)
+	defer cancel()
+	for count := len(indexes); min(count, len(indexes)) > 0; {
+		count = min(count, len(indexes))
+		asked, previousCount := indexes[:count], len(confirmedIndexes)
+		if c.locateFirstUses(ctx, rows[0].firm, selectRows(rows, asked)) != nil {
+			break // The results of the remaining rows have the cause.
+		}
+		indexes = indexes[count:]
+		for _, index := range asked {
+			if rows[index].isUseUnconfirmed {
+				indexes = append(indexes, index)
+			} else {
+				confirmedIndexes = append(confirmedIndexes, index)
+			}
+		}
+		if len(confirmedIndexes) == previousCount {
+			count /= 2
+		}
+	}
+	return confirmedIndexes
 }
 
 // CheckUses is FindFirstUses without receipts: it reports for each of transfers whether the trusted indexes have a use.
+// That includes a probable one whose block they cannot read in time, which for a transfer without an asset is any lookalike.
 func (c *Client) CheckUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]bool, error) {
 	rows, err := c.locateTransfers(ctx, firmName, transfers)
 	isUsed := make([]bool, len(rows))

@@ -162,7 +162,8 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 		}
 		for offset, index := range chunk {
 			// The receipt of a pending post does not show its rows, so it proves no use by a lookalike.
-			if first := results[offset]; first.HasReceipt() && transfers[index].GetReferenceQuery().IsDuplicateOf(first.GetOutcome().GetReferenceQuery()) {
+			if first := results[offset]; first.HasReceipt() && !mayHideUse(first.GetOutcome(), &transfers[index]) &&
+				transfers[index].GetReferenceQuery().IsDuplicateOf(first.GetOutcome().GetReferenceQuery()) {
 				if provenUses[index] = (types.Position{}); isFirstUse(first.GetOutcome(), &transfers[index]) {
 					provenUses[index] = claimedUses[index]
 				}
@@ -170,6 +171,12 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 		}
 	}
 	return provenUses
+}
+
+// mayHideUse reports whether the receipt of outcome cannot show that it answers the query for transfer. For payee terms,
+// a lookalike may have failed or paid another firm, and then a later one is the use.
+func mayHideUse(outcome *types.Outcome, transfer *types.Transfer) bool {
+	return getLookupQuery(transfer).HasPayeeTerms() && outcome.GetReference() != transfer.Reference
 }
 
 // isFirstUse reports whether outcome, which uses the reference of transfer, decides its result. An action shares its reference
@@ -202,6 +209,7 @@ func (c *Client) askIndexInParts(ctx context.Context, n *node, f *firm, transfer
 			return nil, err
 		}
 		merged.firstUses, merged.coveredHeight = append(merged.firstUses, answer.firstUses...), min(merged.coveredHeight, answer.coveredHeight)
+		merged.isUnconfirmed = append(merged.isUnconfirmed, answer.isUnconfirmed...)
 	}
 	return merged, nil
 }
@@ -232,12 +240,14 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, transfers []typ
 		return nil, &NodeError{URL: n.URL, Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: fmt.Sprintf(
 			"index covers heights %d to %d, expected 1 to at least %d", covered.GetFirstHeight(), covered.GetLastHeight(), message.GetMinHeight())}
 	}
-	answer := &indexAnswer{firstUses: make([]types.Position, len(message.GetReferences())), coveredHeight: types.Height(covered.GetLastHeight())}
+	answer := &indexAnswer{
+		firstUses: make([]types.Position, len(transfers)), isUnconfirmed: make([]bool, len(transfers)), coveredHeight: types.Height(covered.GetLastHeight()),
+	}
 	for _, used := range response.Msg.GetUsedReferences() {
 		if int(used.GetReferenceIndex()) >= len(answer.firstUses) || used.GetPosition().GetHeight() == 0 {
 			return nil, fmt.Errorf("%w: used reference %d of %d has position %v", verify.ErrInvalid, used.GetReferenceIndex(), len(answer.firstUses), used.GetPosition())
 		}
-		answer.firstUses[used.GetReferenceIndex()] = parsePosition(used.GetPosition())
+		answer.firstUses[used.GetReferenceIndex()], answer.isUnconfirmed[used.GetReferenceIndex()] = parsePosition(used.GetPosition()), used.GetIsUnconfirmed()
 	}
 	for index := 0; index < len(transfers) && !response.Msg.GetComparesPayeeTerms(); index++ {
 		if getLookupQuery(&transfers[index]).HasPayeeTerms() && !isUsedPosition(answer.firstUses[index]) {

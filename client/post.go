@@ -89,7 +89,7 @@ func (r *row) takeAnswer(answer *indexAnswer, offset int) (nextOffset int) {
 	nextOffset = offset + 1 + len(r.getFurtherTransfers())
 	for index := offset; index < nextOffset; index++ {
 		r.firstUse, r.isUndecided = answer.firstUses[index], answer.isUndecided != nil && answer.isUndecided[index]
-		if r.firstUse.Height != 0 || r.isUndecided {
+		if r.isUseUnconfirmed = answer.hasUnconfirmedUse(index); r.firstUse.Height != 0 || r.isUndecided {
 			break
 		}
 	}

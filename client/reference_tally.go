@@ -16,6 +16,8 @@ type indexAnswer struct {
 	coveredHeight types.Height
 	// isUndecided marks the references with neither a quorum nor a receipt. It is nil if there are none.
 	isUndecided []bool
+	// isUnconfirmed marks the uses that an index has named without reading their blocks. It may be nil.
+	isUnconfirmed []bool
 }
 
 // getRange returns the answer for count references from offset.
@@ -24,7 +26,14 @@ func (a *indexAnswer) getRange(offset, count int) indexAnswer {
 	if a.isUndecided != nil {
 		part.isUndecided = a.isUndecided[offset:][:count]
 	}
+	if a.isUnconfirmed != nil {
+		part.isUnconfirmed = a.isUnconfirmed[offset:][:count]
+	}
 	return part
+}
+
+func (a *indexAnswer) hasUnconfirmedUse(index int) bool {
+	return a.isUnconfirmed != nil && a.isUnconfirmed[index]
 }
 
 func (a *indexAnswer) hasDecidedReference() bool {
@@ -80,10 +89,13 @@ func (t *referenceTally) getAnswer() *indexAnswer {
 	if len(t.claims) == 1 && t.quorum.isOwnNode(t.claims[0].node) {
 		return t.claims[0].indexAnswer
 	}
-	answer := &indexAnswer{firstUses: make([]types.Position, t.referenceCount), coveredHeight: noHeightLimit}
+	answer := &indexAnswer{firstUses: make([]types.Position, t.referenceCount), coveredHeight: noHeightLimit, isUnconfirmed: make([]bool, t.referenceCount)}
 	agreements := map[string]agreement{}
 	for index := range answer.firstUses {
 		if answer.firstUses[index] = t.findFirstUse(index, agreements); answer.firstUses[index].Height != 0 {
+			answer.isUnconfirmed[index] = slices.ContainsFunc(t.claims, func(claim indexClaim) bool {
+				return claim.hasUnconfirmedUse(index) && claim.firstUses[index] == answer.firstUses[index]
+			})
 			continue
 		}
 		_, isUsed := t.provenUses[index]

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,5 +96,49 @@ func TestAnswerWithoutPayeeTermsIsNoAnswer(t *testing.T) {
 	query.Asset, query.Options = types.Asset{}, chaintest.Must(types.NewRowOptions(types.OptionalFields{CreditFirm: new(types.FirmID(1))}))
 	if isUsed, err := f.newClient(0).CheckUses(t.Context(), row.Firm, []types.Transfer{query}); err != nil || !isUsed[0] {
 		t.Errorf("the reference is used: %v, %v; expected the answer of the other nodes, true", isUsed, err)
+	}
+}
+
+// An index that cannot read the archive in time names the first lookalike with the spelling tag of the reference, whatever that has paid.
+func TestUnconfirmedLookalikeDecidesNoPayeeTerms(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, shortWindow)
+	row := newRow(0, "0042", 1)
+	f.settleBeforeWindow(row)
+	c := f.newClient(0)
+	first := chaintest.Must(c.FindFirstUses(t.Context(), row.Firm, []types.Transfer{row.Transfer}))[0]
+	queries := []types.Transfer{row.Transfer, row.Transfer}
+	for index, reference := range []string{"0042", "42"} {
+		queries[index].Reference, queries[index].Asset = reference, types.Asset{}
+		queries[index].Options = chaintest.Must(types.NewRowOptions(types.OptionalFields{CreditFirm: new(types.FirmID(3))}))
+	}
+	for _, isUnconfirmed := range []bool{false, true} {
+		f.setFaults(nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
+			response.UsedReferences = []*zuvarov1.UsedReference{{Position: newPosition(types.Position{Height: first.Height, Index: first.Index}), IsUnconfirmed: isUnconfirmed}}
+		}})
+		for _, query := range queries {
+			use := chaintest.Must(c.FindFirstUses(t.Context(), row.Firm, []types.Transfer{query}))[0]
+			if use.HasReceipt() != (!isUnconfirmed || query.Reference == row.Transfer.Reference) {
+				t.Errorf("with is_unconfirmed %t, %q is %s (error: %v)", isUnconfirmed, query.Reference, use.Status, use.Err)
+			}
+		}
+	}
+}
+
+func TestLookupByPayeeProgressesIfAnIndexConfirmsFewLookalikesAtATime(t *testing.T) {
+	t.Parallel()
+	const queryCount, maxConfirmedCount = 20, 3
+	f := newFixture(t, longWindow)
+	c, row := f.newClient(0), newRow(0, "0042", 1)
+	first := f.settle(c, row)[0]
+	query := row.Transfer
+	query.Reference, query.Asset, query.Options = "42", types.Asset{}, chaintest.Must(types.NewRowOptions(types.OptionalFields{CreditFirm: new(types.FirmID(3))}))
+	f.setFaults(nodeFaults{maxConfirmedCount: maxConfirmedCount, unconfirmedUse: types.Position{Height: first.Height, Index: first.Index}})
+	queries := slices.Repeat([]types.Transfer{query}, queryCount)
+	queries[0].Amount++ // The receipt does not even match this one.
+	for index, use := range chaintest.Must(c.FindFirstUses(t.Context(), row.Firm, queries)) {
+		if use.Status != "" {
+			t.Errorf("query %d is %s (error: %v), expected no use", index, use.Status, use.Err)
+		}
 	}
 }

@@ -130,7 +130,7 @@ A model that wrote none of these changes reviewed those of 0.5.0 and after. "Sta
 Their batches had reached the fake chain after its window of 320 ms. The chain now waits for the forwarded batch; the assertion is unchanged, and 80 of 80 pass.
 
 Another model found it as strict: the old and the new test each fail 10 of 10 runs if the SDK believes the first refusal, or the third.
-Both pass if a refusal does not wait for the index to reach `requiredHeight`, which guards against another submission of the row. So do the client's other tests of refusals and windows.
+Both pass if a refusal does not wait for the index to reach `requiredHeight`, which guards against another submission of the row. `TestRefusalWaitsUntilAnotherSubmissionOfTheRowCannotExecute` fails then.
 
 ## Two tests of storage
 

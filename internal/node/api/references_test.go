@@ -2,6 +2,7 @@ package api
 
 import (
 	"strings"
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -72,15 +73,12 @@ func TestUnreadableBlockLeavesOnlyItsProbableDuplicateUnknown(t *testing.T) {
 	_, err := callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: firm, Reference: paid.Reference}, token)
 	expectErrorCode(t, err, codeHistoryUnavailable)
 
-	// Every lookalike is a candidate for payee terms, so only the receipt of the identical reference would decide.
+	// Every lookalike is a candidate for payee terms. TestUnconfirmedLookalikeDecidesNoPayeeTerms has what the SDK makes of that.
 	byPayee := newRowWithFields(0, 1, 5, "", types.OptionalFields{CreditFirm: new(types.FirmID(1))})
-	request = &zuvarov1.CheckReferencesRequest{Firm: firm, References: []string{paid.Reference}, Terms: []uint64{byPayee.GetPayeeTerms()}}
-	if used := chaintest.Must(callMethod(node.ledger.CheckReferences, request, token)).UsedReferences; len(used) != 1 || !used[0].IsUnconfirmed {
-		t.Errorf("the uses of the identical reference are %v, expected an unconfirmed one", used)
+	request = &zuvarov1.CheckReferencesRequest{Firm: firm, References: []string{paid.Reference, "123", "other"}, Terms: slices.Repeat([]uint64{byPayee.GetPayeeTerms()}, 3)}
+	if used := chaintest.Must(callMethod(node.ledger.CheckReferences, request, token)).UsedReferences; len(used) != 2 || !used[0].IsUnconfirmed || !used[1].IsUnconfirmed {
+		t.Errorf("the uses are %v, expected unconfirmed ones of the identical reference and of its lookalike", used)
 	}
-	request.References[0] = "123"
-	_, err = callMethod(node.ledger.CheckReferences, request, token)
-	expectErrorCode(t, err, codeNodeBehind)
 
 	repeat, valid := node.SignTransfers(0, height, paid), node.SignTransfers(0, height, otherPayment)
 	stream := node.openStream(newSubmitRequest(repeat, valid))

@@ -5,7 +5,6 @@ package references
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -82,9 +81,6 @@ func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []ty
 			return nil, 0, covered, err
 		}
 		for index, use := range l.Index.ConfirmUses(ctx, candidates, l.WaitForArchive) {
-			if use.MayHideUse {
-				return nil, 0, covered, fmt.Errorf("%w: a lookalike of reference %q at %v cannot be read in time", referencetable.ErrUnavailable, queries[index].Reference, use.Position)
-			}
 			uses[index] = Use{Position: use.Position, IsUnconfirmed: use.IsUnconfirmed}
 		}
 		indexedHeight = candidates.CoveredHeight

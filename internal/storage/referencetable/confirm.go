@@ -2,6 +2,7 @@ package referencetable
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,14 +21,8 @@ const (
 type Use struct {
 	types.Position
 	// IsUnconfirmed says that the outcome probably answers the query, but could not be read. The row is neither known to be used nor unused.
+	// Every lookalike is a candidate for payee terms, so only a receipt with the identical reference then decides the query.
 	IsUnconfirmed bool
-	// MayHideUse says that the outcome is unconfirmed, and that its receipt cannot decide the query: every lookalike is a
-	// candidate for payee terms, so a later one may be the use.
-	MayHideUse bool
-}
-
-func newUnconfirmedUse(query types.ReferenceQuery, probable candidate) Use {
-	return Use{Position: probable.Position, IsUnconfirmed: true, MayHideUse: query.HasPayeeTerms() && !probable.isSpellingEqual}
 }
 
 // ArchiveWaiter runs wait, which waits for the archive and uses little CPU. A caller releases its scheduling slot there.
@@ -42,7 +37,7 @@ func (t *Tables) ConfirmUses(ctx context.Context, found *Candidates, waitForArch
 		if position, isFound := t.config.State.FindReference(found.firm, found.queries[index]); isFound && position == list[0].Position && !found.isForEnds {
 			uses[index].Position = position
 		} else if slices.ContainsFunc(list, func(probable candidate) bool { return probable.Height <= prunedHeight }) {
-			uses[index], archivedIndexes = newUnconfirmedUse(found.queries[index], list[0]), append(archivedIndexes, index)
+			uses[index], archivedIndexes = Use{Position: list[0].Position, IsUnconfirmed: true}, append(archivedIndexes, index)
 		} else {
 			localIndexes = append(localIndexes, index)
 		}
@@ -110,7 +105,7 @@ func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.R
 			}
 		}
 		if err != nil || index == maxCandidates {
-			return newUnconfirmedUse(query, probable)
+			return Use{Position: probable.Position, IsUnconfirmed: true}
 		}
 		if isUsed && (lookalike.Height == 0 || probable.Compare(lookalike.Position) < 0) {
 			lookalike.Position = probable.Position
@@ -150,7 +145,12 @@ func (t *Tables) readEnds(ctx context.Context, firm types.FirmID, references []s
 	if len(references) == 0 {
 		return nil
 	}
-	uses, _, err := t.FindResolutions(ctx, firm, references, nil)
+	// These reads share the caller's archive slot. With a second one, two lookups would wait for each other.
+	uses := make([]Use, len(references))
+	found, err := t.findEndCandidates(ctx, firm, references)
+	if err == nil {
+		t.readUses(ctx, found, slices.Sorted(maps.Keys(found.byQuery)), uses)
+	}
 	ends := make(map[string]history.Row, len(references))
 	var positions []types.Position
 	var endedReferences []string
@@ -199,10 +199,14 @@ func (t *Tables) hasPendingRow(ctx context.Context, position types.Position, que
 // value if there is none up to coveredHeight.
 func (t *Tables) FindResolutions(ctx context.Context, firm types.FirmID, references []string, waitForArchive ArchiveWaiter,
 ) (_ []Use, coveredHeight types.Height, err error) {
-	queries, _ := types.JoinQueries(references, nil) // It fails only for terms.
-	found, err := t.findCandidates(ctx, &Candidates{firm: firm, queries: queries, isForEnds: true})
+	found, err := t.findEndCandidates(ctx, firm, references)
 	if err != nil {
 		return nil, 0, err
 	}
 	return t.ConfirmUses(ctx, found, waitForArchive), found.CoveredHeight, nil
+}
+
+func (t *Tables) findEndCandidates(ctx context.Context, firm types.FirmID, references []string) (*Candidates, error) {
+	queries, _ := types.JoinQueries(references, nil) // It fails only for terms.
+	return t.findCandidates(ctx, &Candidates{firm: firm, queries: queries, isForEnds: true})
 }

@@ -1,13 +1,18 @@
 package referencetable
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -78,5 +83,70 @@ func TestEveryNodeFindsTheSameEndsAndTradeReferencesAfterTheWindow(t *testing.T)
 				t.Fatalf("the %s tables end %q at %+v with %+v, expected the status %d", name, references[index], end, outcome, expected)
 			}
 		}
+	}
+}
+
+// countingArchive is a store.Archive with the blocks of another store.
+type countingArchive struct {
+	*store.Store
+	readCount atomic.Int64
+}
+
+func (a *countingArchive) ReadCommit(height types.Height) (*store.Commit, error) {
+	a.readCount.Add(1)
+	return a.Store.ReadCommit(height)
+}
+
+func (a *countingArchive) ReadCommitted(height types.Height) (*store.Committed, error) {
+	a.readCount.Add(1)
+	return a.Store.ReadCommitted(height)
+}
+
+func TestEndsOfThousandsOfArchivedLookalikesNeedOneSlotAndFewReads(t *testing.T) {
+	c, statuses := newTestChain(t, types.Protocol4), map[string]types.Status{}
+	for range 5 {
+		maps.Copy(statuses, c.commitInstructions())
+	}
+	c.commitHeights(6, 1)
+	tables, archive := c.openCompleteTables(crashfs.New()), &countingArchive{Store: c.store}
+	pruned := chaintest.Must(store.Open(crashfs.New(), "data", store.Options{}))
+	requireNoError(t, pruned.ResetTip(*chaintest.Must(c.store.ReadCommit(c.getHeight()))))
+	pruned.SetArchive(archive)
+	requireNoError(t, pruned.Prune(c.getHeight()-1))
+	tables.config.History = history.New(history.Config{Store: pruned.GetFullHistory(), Height: c.getHeight()})
+	if height := tables.config.History.GetPrunedHeight(); height < c.getHeight()-1 {
+		t.Fatalf("the pruned height is %d, expected at least %d", height, c.getHeight()-1)
+	}
+	// Other lookups of the firm hold all its slots but one.
+	slots := make(chan struct{}, maxFirmArchiveReads)
+	for range maxFirmArchiveReads - 1 {
+		slots <- struct{}{}
+	}
+	tables.archiveSlots.Store(types.FirmID(0), slots)
+
+	row := chaintest.NewTransfer(4, 2, types.MaxAmount/2, "")
+	payee, _ := c.state.GetAccount(row.Credit)
+	var queries []types.ReferenceQuery
+	for reference := range statuses {
+		if strings.HasPrefix(reference, c.rowPrefix) {
+			queries = append(queries, types.ReferenceQuery{Reference: strings.ToUpper(reference), Terms: row.GetTermsForPayee(payee.Firm)})
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	found, logReadCount := chaintest.Must(tables.FindCandidates(ctx, 0, queries)), 0
+	tables.disk.SetReadFault(func(path string, _, _ int64) error {
+		if strings.HasSuffix(path, ".log") {
+			logReadCount++
+		}
+		return nil
+	})
+	for index, use := range tables.ConfirmUses(ctx, found, nil) {
+		if isOpen := statuses[strings.ToLower(queries[index].Reference)] == 0; use.IsUnconfirmed || (use.Height != 0) != isOpen {
+			t.Fatalf("%q has the use %+v, expected a confirmed one only if it is open, which is %t", queries[index].Reference, use, isOpen)
+		}
+	}
+	if count, maxCount := archive.readCount.Load(), 3*int64(c.getHeight()); len(queries) != 5500 || count > maxCount || logReadCount > int(maxCount) {
+		t.Errorf("%d queries took %d reads of the archive and %d of the log, expected 5500 and at most %d each", len(queries), count, logReadCount, maxCount)
 	}
 }

@@ -48,7 +48,7 @@ func TestDraftWhoseOtherFirmHasUsedItsReferenceIsRefusedAsAConflict(t *testing.T
 	submitter := c.openFirmClient("firm00", false)
 	draft := signDraft(t, submitter, c.openFirmClient("firm01", false))
 	c.submitRows(0, "", "201,301,1,USD,second")
-	// The second submission has other salts than the batch that has executed, so it waits until the draft has expired.
+	// The second submission has other salts than the batch that has executed.
 	for submission := range 2 {
 		if result := chaintest.Must(submitter.SubmitDraft(t.Context(), draft))[0]; result.Status != client.StatusRefused || !errors.Is(result.Err, client.ErrReferenceUsed) {
 			t.Errorf("the result of submission %d is %s, %v; expected a refusal for a used reference", submission+1, result.Status, result.Err)

@@ -4,10 +4,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -180,5 +184,29 @@ func TestMessageIsRecordedBeforeItsPayment(t *testing.T) {
 	}
 	if feed := c.runOnline(0, "feed --firm firm00 --unbooked"); !strings.Contains(feed, fileUETR) || strings.Contains(feed, "uetr-") {
 		t.Errorf("the feed is %s, expected the payments and no record", feed)
+	}
+}
+
+// The request's timeout includes its upload, so it ends before that of the SDK.
+func TestTimeoutOfASlowlyUploadedMessageNamesItsCause(t *testing.T) {
+	c, sample := startMessageChain(t)
+	g := startConfiguredGateway(t, "--devnet", c.Directory, "--firm", "firm00", "--timeout", "3s")
+	g.waitForAnswer(sample, "<TxSts>ACCC<")
+	c.stopNodes("v000", "v001", "v002", "v003")
+	reader, writer := io.Pipe()
+	go func() {
+		time.Sleep(time.Second)
+		_, err := io.WriteString(writer, strings.Replace(sample, gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000001", 1))
+		writer.CloseWithError(err)
+	}()
+	request := chaintest.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, g.url+gatewayMessagesPath, reader))
+	request.Header.Set("Authorization", "Bearer "+gatewayToken)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer func() { _ = response.Body.Close() }()
+	// A busy machine can outlast the cached directory, whose read has its own error.
+	answer := strings.ReplaceAll(string(chaintest.Must(io.ReadAll(response.Body))), "</AddtlInf><AddtlInf>", "")
+	if response.StatusCode != http.StatusServiceUnavailable && !strings.Contains(answer, "last") {
+		t.Errorf("the answer is %s, expected the last error of a node", answer)
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -76,6 +77,13 @@ func (g *gateway) settleTransfers(ctx context.Context, transfers []types.Transfe
 	if hasTurn {
 		<-t.granted
 		g.answers.passTurn()
+	}
+	// The client's timeout starts with the submission, so it comes too late for a request that was slow to upload or has waited.
+	getTimeoutError := sync.OnceValue(func() error { return g.Client.NewTimeoutError(g.Firm) })
+	for index := range results {
+		if err := results[index].Err; errors.Is(err, context.DeadlineExceeded) || err == client.ErrTimeout { //nolint:errorlint // An error that wraps it has a cause.
+			results[index].Err = getTimeoutError()
+		}
 	}
 	return results
 }

@@ -41,7 +41,7 @@ func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm stri
 func (h *historyCheck) selectNewRows(ctx context.Context, firm string, rows []*tablefile.TransferRow) (newRows []*tablefile.TransferRow, _ error) {
 	queries := make([]types.Transfer, len(rows))
 	for index, row := range rows {
-		queries[index] = new(h.file.newPayment(row)).GetQuery()
+		queries[index] = row.Transfer // restoreAccounts has given it the accounts of any use.
 	}
 	isUsed, err := h.client.CheckUses(ctx, firm, queries)
 	for index := range isUsed {
@@ -250,9 +250,10 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 	for index := range earlierUses {
 		isPost[index] = earlierUses[index].HasReceipt() && earlierUses[index].GetOutcome().Action != nil
 	}
-	isExempt, err := findAnyUses(ctx, h.client, firm, exemptions)
+	err = h.client.FindEnds(ctx, earlierUses)
+	var isExempt []bool
 	if err == nil {
-		err = h.client.FindEnds(ctx, earlierUses)
+		isExempt, err = h.findExemptions(ctx, firm, exemptions, earlierUses)
 	}
 	for index := 0; index < len(suspects) && err == nil; index++ {
 		switch suspect, earlier := suspects[index], &earlierUses[index]; {
@@ -269,6 +270,28 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 		}
 	}
 	return err
+}
+
+// findExemptions is findAnyUses. A query without accounts needs a receipt, because an unread lookalike with any terms reads as its use.
+// If that is missing, the cause becomes the Err of the list's element of earlierUses.
+func (h *historyCheck) findExemptions(ctx context.Context, firm string, queryLists [][]types.Transfer, earlierUses []client.Result) ([]bool, error) {
+	isExempt, err := findAnyUses(ctx, h.client, firm, queryLists)
+	if err != nil {
+		return nil, err
+	}
+	var queries []types.Transfer
+	var indexes []int
+	for index, list := range queryLists {
+		if isExempt[index] && list[0].Asset == (types.Asset{}) {
+			isExempt[index], queries, indexes = false, append(queries, list...), append(indexes, slices.Repeat([]int{index}, len(list))...)
+		}
+	}
+	uses, err := h.client.FindFirstUses(ctx, firm, queries)
+	for offset, use := range uses {
+		index := indexes[offset]
+		isExempt[index], earlierUses[index].Err = isExempt[index] || use.HasReceipt(), cmp.Or(earlierUses[index].Err, use.Err)
+	}
+	return isExempt, err
 }
 
 // mayBeOriginal reports whether use can be the payment of row. A file that has both payments lists two, of which a crash may have left one unsent.
