@@ -1,8 +1,8 @@
 package api
 
 import (
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
