@@ -244,3 +244,31 @@ func appendEndpoint(sourcePath, targetPath, url string) error {
 	}
 	return os.WriteFile(targetPath, fmt.Appendf(text, "\n[[endpoints]]\nurl = %q\nfirm = %q\n", url, getFirmName(0)), 0o600)
 }
+
+func TestVoteThatOnlyAFollowerHoldsConvictsItsSigner(t *testing.T) {
+	c := startCluster(t)
+	f, own := c.startFollower("--node-key", filepath.Join(c.Directory, "auditor.key")), c.newClient(0)
+	f.waitUntilReady()
+	offender, err := config.LoadHome(c.GetHomeDirectory("v3"))
+	c.requireSuccess(err)
+	time.Sleep(2 * time.Second) // A node that has just started asks for the earlier forwards.
+	file, err := f.client.GetCommitProof(t.Context(), f.getHeight())
+	c.requireSuccess(err)
+	statement := file.Header.GetStatement(types.Prevote, 9)
+	for _, recipient := range []*client.Client{f.client, own} {
+		signature := offender.ValidatorKey.Sign(statement.GetSigningBytes(c.Genesis.GetChainID()))
+		vote := types.SignedStatement{Statement: statement, Aggregate: types.Aggregate{Signers: types.NewBitmap(firmCount, 3), Signature: signature}}
+		_, err := recipient.SubmitEvidence(t.Context(), client.NewVoteRequests([]types.SignedStatement{vote}))
+		c.requireSuccess(err)
+		statement.ValueHash[0] ^= 1
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		cases, err := own.ListEvidence(t.Context())
+		if len(cases) > 0 && cases[0].GetCommittedHeight() > 0 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("no offense is committed after a minute: cases %v, error %v", cases, err)
+		}
+	}
+}

@@ -6,4 +6,4 @@
 - **Fix.** A node also forwards to its connected followers. A validator takes a follower's forward as a vote that it has seen itself, because followers have no links to each other.
 - **Rejected.** A follower that forwards the agreeing votes would have to verify all of them, and a client could submit more than its budget of forwards.
 - **Cost.** After a lost round, a validator sends its forwards to each of its followers too. A differing vote that is submitted to a follower is forwarded by every validator, within its signer's budget. Neither was measured.
-- **Test.** `TestVoteThatOnlyAFollowerHoldsMeetsItsCounterpart`.
+- **Test.** `TestVoteThatOnlyAFollowerHoldsMeetsItsCounterpart`, and on real processes `TestVoteThatOnlyAFollowerHoldsConvictsItsSigner`.
