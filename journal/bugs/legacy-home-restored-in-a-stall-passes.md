@@ -2,7 +2,8 @@
 
 - **Found by** reading, as the remainder of [two](restore-over-legacy-home-forks-chain.md) [fixes](restored-legacy-mark-of-one-height-passes.md). **It is narrowed, and still open.**
 - **Symptom.** A restore writes into the existing files, skips the lock files and preserves no times. The mark passes if the backup ends inside a lost round or a stall; or just after a lost round, if the restore comes within 10 s
-  of the node's last start. With or without preserved times, it also passes if the node was not restarted after the backup. A quorum of such homes decides acknowledged heights again. The first signature of this release ends the exposure.
+  of the node's last start. With or without preserved times, it also passes if the node was not restarted after the backup. Any copy can pass while the clock is behind the time of the backup's last block, and one beside the old lock files for 2 s more,
+  because [a power loss leaves such an original](power-loss-makes-legacy-mark-a-copy.md). A quorum of such homes decides acknowledged heights again. The first signature of this release ends the exposure.
 - **Cause.** Release 0.5.0 wrote no file identity and no witness. Every file then keeps its birth time, and the mark is modified late, as in a validator that was restarted during a stall, or that ran through one.
 
 | Attempt | Result |
@@ -17,4 +18,4 @@
 | Refuse every mark of 0.5.0 | Not built. An upgrade of a third of the power at once, or during a stall, would halt the chain |
 
 - **Why no rule closes it.** A restore in place can leave the bytes, births and modification times of a validator that signed late in a stall, and 0.5.0 wrote nothing outside the home. A rule that refuses one refuses the other.
-- **Test.** `TestLegacyMarkOfALostRoundThatIsRestoredInPlaceIsACopy`, an expected failure.
+- **Test.** `TestLegacyMarkOfALostRoundThatIsRestoredInPlaceIsACopy` and `TestLegacyMarkThatIsCopiedAtTheTimeOfItsBlockIsACopy`, both expected failures.

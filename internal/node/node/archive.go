@@ -31,7 +31,7 @@ func (n *node) openArchive(ctx context.Context) error {
 		return err
 	}
 	if !n.onlyPrunes {
-		allocateReserve(settings)
+		allocateReserveAtStart(settings, getStoreOptions(settings).GetAvailableBytes)
 	}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
 		Source:     archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}},

@@ -51,8 +51,14 @@ func getStoreOptions(settings *config.Config) store.Options {
 	return options
 }
 
-// allocateReserve does nothing on a disk without space for the file.
-func allocateReserve(settings *config.Config) {
+// allocateReserveAtStart leaves half of the free space, so that the reserve does not stop a node that has run without one.
+func allocateReserveAtStart(settings *config.Config, getAvailableBytes func() uint64) {
+	keptBytes := getAvailableBytes() / 2
+	allocateReserve(settings, func(stepBytes uint64) bool { return getAvailableBytes() >= keptBytes+stepBytes })
+}
+
+// allocateReserve extends the reserve while hasSpace holds. It does nothing on a disk without space for the file.
+func allocateReserve(settings *config.Config, hasSpace func(stepBytes uint64) bool) {
 	path := filepath.Join(settings.DataDirectory, reserveFileName)
 	file, err := vfs.OS{}.OpenForWriting(path)
 	if err != nil {
@@ -63,7 +69,7 @@ func allocateReserve(settings *config.Config) {
 	defer file.Close()
 	baseBytes, compactionBytes := getReserveBytes(settings)
 	stepBytes := int64(baseBytes+compactionBytes) / reserveStepCount
-	for step := range int64(reserveStepCount) {
+	for step := int64(0); step < reserveStepCount && hasSpace(uint64(stepBytes)); step++ {
 		file.Preallocate(step*stepBytes, stepBytes)
 	}
 }
@@ -119,7 +125,7 @@ func (p *fullDiskPruner) pruneWithReserve(ctx context.Context, prune func(contex
 	}
 	cancel()
 	poller.Wait()
-	allocateReserve(p.settings)
+	allocateReserve(p.settings, func(uint64) bool { return true })
 	p.lastEndTime = time.Now()
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencelog"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // listLogs returns the reference logs that have a directory in bucket, or shards in manifest.
@@ -86,12 +87,32 @@ func (r *rebuilder) dropLostShards(ctx context.Context, id referencelog.ID) erro
 	}
 	r.logger.Warn("leaving out the shards that no archive has; a writer that indexes the firm writes them again", "first_shard", getShardName(id, storedCount))
 	r.target.manifest.ShardCounts[id.String()] = storedCount
+	return r.replaceShardCount(ctx, id, expectedCount, storedCount)
+}
+
+// restoreShardCount gives a rebuilt manifest the count of a log, unless release 0.5.0 must still read it.
+func (r *rebuilder) restoreShardCount(ctx context.Context, id referencelog.ID) error {
+	manifest := r.target.manifest
+	if manifest.ShardCounts[id.String()] > 0 || (manifest.Version < upgradedManifestVersion && r.target.Genesis.Version < uint8(types.Protocol5)) {
+		return nil
+	}
+	count, err := countListedShards(ctx, r.target.Bucket, id)
+	if err != nil || count == 0 {
+		return err
+	}
+	return r.replaceShardCount(ctx, id, 0, count)
+}
+
+// replaceShardCount leaves the stored manifest as it is unless that has oldCount.
+func (r *rebuilder) replaceShardCount(ctx context.Context, id referencelog.ID, oldCount, newCount int64) error {
 	return retryManifestWrite(func() error {
 		current, err := ReadManifest(ctx, r.target.Bucket, r.target.manifest.ChainID)
-		if err != nil || current.ShardCounts[id.String()] != expectedCount {
+		if err != nil || current.ShardCounts[id.String()] != oldCount {
 			return err
 		}
-		current.ShardCounts[id.String()] = storedCount
+		counts := map[string]int64{}
+		maps.Copy(counts, current.ShardCounts)
+		counts[id.String()], current.ShardCounts = newCount, counts
 		return writeManifest(ctx, r.target.Bucket, getManifestWriteMode(current, nil), *current)
 	})
 }
@@ -118,5 +139,5 @@ func (r *rebuilder) rebuildShards(ctx context.Context, id referencelog.ID) error
 	if err != nil {
 		return fmt.Errorf("%w. The blocks are repaired. Delete that shard and the later ones of its directory, and restart the writer, which writes them again, or run this again", err)
 	}
-	return nil
+	return r.restoreShardCount(ctx, id)
 }

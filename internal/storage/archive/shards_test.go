@@ -180,6 +180,18 @@ func TestVerifyFindsThatTheLastShardsAreLost(t *testing.T) {
 	}
 }
 
+func TestRebuiltManifestHasTheShardCounts(t *testing.T) {
+	id := referencelog.ID{Firm: 1}
+	source := createNodeWithEveryObjectKind(t, memoryLogs{id: generateLog(id, 30)[:2*referencelog.ShardSize]})
+	n := source.cloneNode()
+	requireNoError(t, n.fileSystem.Remove("archive/"+manifestName))
+	chaintest.Must(n.rebuildFrom(source))
+	requireNoError(t, n.fileSystem.Remove("archive/"+getShardName(id, 1)))
+	if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, errMissingObject) {
+		t.Errorf("without the last shard, the verification returned %v", err)
+	}
+}
+
 func TestVerifyComparesTheLegacyShardsWithTheBlocks(t *testing.T) {
 	generated := &testChain{Generator: historygen.New(historygen.Options{Protocol: types.Protocol3}), heights: []*historygen.Height{nil}}
 	id, digest := referencelog.ID{IsLegacy: true}, referencelog.Digest{}

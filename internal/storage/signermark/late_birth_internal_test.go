@@ -118,3 +118,20 @@ func TestLegacyMarkOfALostRoundThatIsRestoredInPlaceIsACopy(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "legacy-home-restored-in-a-stall-passes", violation)
 }
+
+// An original that has lost its modification time in a power loss has the same metadata.
+func TestLegacyMarkThatIsCopiedAtTheTimeOfItsBlockIsACopy(t *testing.T) {
+	blockTime := time.Unix(1_800_000_000, 0)
+	mark := &consensus.VotingState{Position: consensus.Position{Height: 10}, ParentTime: types.NewTime(blockTime)}
+	for name, delays := range map[string]struct{ birth, lock time.Duration }{
+		"within 2 s, beside the old lock file": {time.Second, -time.Hour},
+		"under a slow clock":                   {-time.Minute, -time.Minute},
+	} {
+		origin := Origin{BirthTime: blockTime.Add(delays.birth), modificationTime: blockTime.Add(delays.birth), lockTime: blockTime.Add(delays.lock)}
+		var violation error
+		if !origin.isCopy(0, mark, &consensus.VotingState{Position: consensus.Position{Height: 9}}) {
+			violation = errors.New("a copy " + name + " counts as the original")
+		}
+		knownissue.ExpectFailure(t, "legacy-home-restored-in-a-stall-passes", violation)
+	}
+}
