@@ -106,7 +106,7 @@ func (c *complaintCollector) isProposerExcused() bool {
 		return false
 	}
 	// The proposer of a shortened round may still use the longer round trip.
-	return c.timer.isShortened || c.timer.isSaturated()
+	return c.timer.isShortened || c.timer.isSaturated() || (c.config.IsUplinkSlow != nil && c.config.IsUplinkSlow())
 }
 
 func (c *complaintCollector) handleOmission(header *types.Header) {

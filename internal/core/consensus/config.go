@@ -73,6 +73,8 @@ type Config struct {
 	IsOverloaded func() bool
 	// IsBusy, if set, reports whether this node's own processors explain that it is behind. It then passes its turns in advance.
 	IsBusy func() bool
+	// IsUplinkSlow, if set, reports whether this node has lately measured a backlog on its own uplink. It then blames no proposer for a late block.
+	IsUplinkSlow func() bool
 	// IsBlockReceived reports whether a block that is still being checked lacks no part.
 	IsBlockReceived func(payloadHash types.Hash) bool
 	Timing          Timing

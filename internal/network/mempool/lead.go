@@ -32,7 +32,7 @@ func (m *Mempool) newLeadTest() func(*share) bool {
 		return func(*share) bool { return true }
 	}
 	now, lead := m.getNow(), limits.SlowLinkLead
-	if m.view.GetHeight() <= m.longLeadEndHeight || now < max(m.pacer.pacedUntil, m.forwarder.pacer.pacedUntil) {
+	if m.view.GetHeight() <= m.longLeadEndHeight || m.isUplinkSlow() {
 		lead *= 2
 	}
 	return func(owner *share) bool {

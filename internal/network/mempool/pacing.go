@@ -68,6 +68,17 @@ func (m *Mempool) isWindowFull(queue *submissionQueue) bool {
 	return queue.inFlightBytes >= max(minWindowBytes, queue.echoRate.getRate()/2) && m.config.Broadcast.AreLinksSlow()
 }
 
+// IsUplinkSlow reports whether this node's own send queues have lately shown a slow uplink. It ignores the claims of peers.
+func (m *Mempool) IsUplinkSlow() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isUplinkSlow()
+}
+
+func (m *Mempool) isUplinkSlow() bool {
+	return m.getNow() < max(m.pacer.pacedUntil, m.forwarder.pacer.pacedUntil)
+}
+
 // getJobBytes returns the size of the next verification job, or 0 if none may start.
 func (m *Mempool) getJobBytes() int {
 	jobBytes := jobBytesPerWork * int(max(m.getBudget(), minBudget))

@@ -143,6 +143,7 @@ func (r *Replica) buildComponents() error {
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
 		IsOverloaded:        func() bool { return r.Mempool.IsLagging() && r.Overlay.GetTopology().IsLagging },
+		IsUplinkSlow:        r.Mempool.IsUplinkSlow,
 		IsBusy:              func() bool { return r.Mempool.IsBusy() || r.Overlay.GetTopology().IsLagging },
 		GetLatestValidators: func() *types.ValidatorSet { return r.LightClient.GetCheckpoint().Validators },
 	}

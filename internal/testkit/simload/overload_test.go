@@ -89,3 +89,17 @@ func TestFirstBlockOfAnOverloadHasOnlyWhatItsProposerExecutesInTime(t *testing.T
 		t.Errorf("expected the quiet firm's batches within %v:\n%v", maxQuietLatency, report)
 	}
 }
+
+// The load is over three times what the uplinks carry, and its start loses rounds.
+func TestSaturatedUplinksDemoteNoHonestFirm(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for seed := uint64(1); seed <= 6; seed++ {
+		topology := simnet.NewRegionalTopology()
+		topology.UplinkBytesPerSecond, topology.MaxUplinkDelay = 2e6/8, 50*time.Millisecond
+		cluster := modelchain.Must(NewCluster(Options{Seed: seed, Topology: topology, ValidatorCount: 8, ValidatorsPerMachine: 2, SpreadsFirms: true, BlockInterval: time.Second}))
+		modelchain.Must(cluster.Run(Load{TransfersPerSecond: 20_000, TransfersPerBatch: 500, KeepsBacklog: true, Duration: 8 * time.Second}))
+		if count := cluster.Nodes[0].State.GetView().Demoted.GetCount(); count > 0 {
+			t.Errorf("%d validators are demoted with seed %d, expected 0", count, seed)
+		}
+	}
+}
