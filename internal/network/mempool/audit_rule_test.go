@@ -75,6 +75,14 @@ func TestBlockOwesOnlyADeadlineThatNoHonestProposerDefers(t *testing.T) {
 	}
 }
 
+func TestCensorOfABundleWithANearDeadlineIsReported(t *testing.T) {
+	cluster, bundle := newAuditingCluster(t, 0), newBundles(1, 0, 0, 1, 1)[0]
+	cluster.setDeadline(bundle, 5*time.Second)
+	cluster.submitBundles(cluster.getNode(1), bundle)
+	cluster.runInterval()
+	knownissue.ExpectFailure(t, "censor-omits-deferrable-deadline", cluster.checkOmissionReports())
+}
+
 func TestBlockOfALaterRoundOwesNoDeadline(t *testing.T) {
 	for _, hasDeadline := range []bool{false, true} {
 		cluster, bundle := newAuditingCluster(t, 0), newBundles(1, 0, 0, 1, 1)[0]

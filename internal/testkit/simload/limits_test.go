@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/slowtest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // The uplinks carry about 35,000 transfers a second, and every firm still has its cold window.
@@ -55,4 +56,35 @@ func TestValidatorsOnABusyMachineCatchUpWithinTenSeconds(t *testing.T) {
 		violation = fmt.Errorf("%v after its return, a validator is %d heights behind", maxCatchUpTime, lag)
 	}
 	knownissue.ExpectFailure(t, "busy-machine-delays-catch-up", violation)
+}
+
+// Entry nodes that skip admission send five times what the processors can check, in small batches. The quiet firm is far below its share.
+func TestBusyProposerIncludesTheBatchesOfAQuietFirm(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	var violation error
+	for seed := uint64(1); seed <= 6 && violation == nil; seed++ {
+		cluster := modelchain.Must(NewCluster(Options{
+			Seed: seed, Topology: simnet.NewLocalTopology(), ValidatorCount: 8, ValidatorsPerMachine: 8, CoresPerMachine: 1, SkipsAdmission: true, BlockInterval: time.Second,
+		}))
+		observer := cluster.Nodes[0]
+		clock, height, parentTime := observer.Process.NewLoop(), types.Height(0), time.Duration(0)
+		// A block is due an interval after its parent's time.
+		var checkLastBlock func()
+		checkLastBlock = func() {
+			cluster.Schedule(time.Millisecond, checkLastBlock)
+			view := observer.State.GetView()
+			if view.GetHeight() == height {
+				return
+			}
+			for _, waiting := range cluster.submissions {
+				if waiting.isQuiet && waiting.submitTime <= parentTime {
+					violation = fmt.Errorf("with seed %d, a block omits a batch that was admitted an interval before it was due", seed)
+				}
+			}
+			height, parentTime = view.GetHeight(), cluster.GetTime()-time.Duration(clock.GetWallTime()-view.Context.ParentTime)*time.Millisecond
+		}
+		checkLastBlock()
+		modelchain.Must(cluster.Run(Load{TransfersPerSecond: 62_000, QuietTransfersPerSecond: 50, TransfersPerBatch: 5, Duration: 3 * time.Second}))
+	}
+	knownissue.ExpectFailure(t, "busy-proposer-omits-timely-bundle", violation)
 }
