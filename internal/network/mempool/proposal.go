@@ -105,6 +105,17 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 		owner.weight = m.weights.getShareWeight(owner.key)
 		totalWeight += owner.weight.value
 	}
+	pacedCost := types.Work(request.BudgetFraction * float64(maxCost))
+	// A bundle above an equal share of pacedCost may never fit beside smaller ones, or into a short block at all. It goes first once it is paid for.
+	oversized := slices.DeleteFunc(slices.Clone(m.store.shares), func(owner *share) bool {
+		return owner.next == nil || owner.next.cost <= pacedCost/types.Work(m.config.Ledger.GetFirmCount()) || !hasHadLead(owner)
+	})
+	slices.SortStableFunc(oversized, func(left, right *share) int { return cmp.Compare(left.frontHeight, right.frontHeight) })
+	for _, owner := range oversized {
+		if m.hasSavedShare(owner, budget, totalWeight) {
+			m.takeEntry(owner.next, request, cut)
+		}
+	}
 	for active := slices.Clone(m.store.shares); ; {
 		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil || !hasHadLead(owner) }); len(active) == 0 {
 			return
@@ -118,7 +129,7 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 		switch {
 		case owner.next.cost > maxCost: // No block can take it.
 			m.markVisited(owner.next)
-		case isFree || (isWithinShare && blockCost <= types.Work(request.BudgetFraction*float64(maxCost))):
+		case isFree || (isWithinShare && blockCost <= pacedCost):
 			m.takeEntry(owner.next, request, cut)
 		default:
 			// The smaller bundles of larger shares must not use up the allowance that this one waits for.

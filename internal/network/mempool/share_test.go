@@ -208,3 +208,33 @@ func TestMessageVisitsNoLaneThatWaitsAlready(t *testing.T) {
 		t.Errorf("a message took %.0f allocations beside %d waiting lanes, expected at most 100 beside at least %d", allocationCount, laneCount, senderCount/2)
 	}
 }
+
+// A block of 100 ms gets only this fraction of its budget. The other firms have a backlog of small bundles, if hasBacklog.
+func TestBundleAboveTheFractionOfAShortBlockCommits(t *testing.T) {
+	const budgetFraction, maxHeightCount = 0.29, 8
+	body := newBundles(1, 0, 0, 1, types.MaxBatchTransfers)[0].Batches[0].BatchBody
+	for index := range body.Transfers {
+		body.Transfers[index].Reference += "Ü" // The row then has three times the work.
+	}
+	large := signBundle(0, chaintest.Must(body.Sign(testChainID, testKey)))
+	for _, hasBacklog := range []bool{false, true} {
+		cluster := newCluster(t, 4, 0)
+		cluster.maxBlockWork = 8 * types.MaxBatchTransfers
+		cluster.commitBlock()
+		cluster.submitBundles(cluster.getNode(1), large)
+		for firm := types.FirmID(2); firm < 12 && hasBacklog; firm++ {
+			cluster.submitBundles(cluster.getNode(2), newBundles(firm, 0, 0, 60, 100)...)
+		}
+		isCommitted := false
+		for heightCount := 0; heightCount < maxHeightCount && !isCommitted; heightCount++ {
+			cluster.runInterval()
+			proposer := cluster.getNode(0)
+			block := proposer.TakeBundles(CutRequest{Height: proposer.height + 1, BudgetFraction: budgetFraction}).Bundles
+			isCommitted = containsBundle(block, large)
+			cluster.commitBlock(block...)
+		}
+		if !isCommitted {
+			t.Errorf("%d blocks omit the large bundle, with hasBacklog = %t", maxHeightCount, hasBacklog)
+		}
+	}
+}
