@@ -74,6 +74,7 @@ Wrong guess: saving the pace's tokens for the early cut after two censors. It ch
 
 ## Limits
 
+The censor's block itself commits: `censoring-block-commits`, in `TestBlockThatOmitsAnOverdueBatchDoesNotCommit`.
 A proposer that includes each firm's oldest bundle and omits the rest is not reported, and looks like a slow machine. Neither is one that omits only bundles with a near deadline, or with any deadline after round 0, which honest proposers may defer.
 Before protocol 5, nor is one that [fills `max_block_work`](bugs/full-block-hides-censorship.md) with new batches.
 An offer counts for two heights, so with a block interval below about 200 ms it probably binds nobody. That was not measured.

@@ -12,7 +12,7 @@ To measure the designs, a temporary build drew only runs with 1 s blocks, 7 or 1
 |---|---|
 | Before | 5 of 6,000 |
 | After a block that omits it, the entry node offers its bundle to everyone | 4 of 6,000. The next block can be due at once, and a withheld block makes the entry node count as saturated. It also costs n² messages |
-| **Announcers** | **0 of 12,000** |
+| **Announcers** | **0 of 12,000,** and with the final build 1 of 8,000: a distant voter adopted the bundle too late |
 | Each root relays the bundles that it offers down its own trees | Seed 62,543 still failed |
 | Joining a complaint of over a third | Not built: the faulty firms and one honest voter's error would [demote an honest proposer](../demotion.md) |
 

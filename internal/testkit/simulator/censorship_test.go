@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -87,4 +88,24 @@ func TestCensorLosesItsTurnsAlthoughOneVoterLacksTheBatch(t *testing.T) {
 			s.requireCondition(s.isDemotedAfterTurn(), "the censor is not demoted, with starvedCount = %d", starvedCount)
 		})
 	}
+}
+
+// Release 0.4.0 refused such a block. See journal/censorship.md.
+func TestBlockThatOmitsAnOverdueBatchDoesNotCommit(t *testing.T) {
+	var violation error
+	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
+		s.enterHeight(firstByzantineHeight - 1)
+		s.adversary.strategy.proposalRate = 0
+		s.enterHeight(s.height + 1)
+		bundle := s.workload.newBatch(s.commits.tip - 1)
+		for _, holder := range s.honest {
+			s.showBundle(holder, bundle)
+		}
+		s.runFor(s.view.Parameters.GetBlockInterval())
+		s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+		if s.awaitCommit(time.Minute, s.height, s.honest...); s.getDecision().Round == 0 {
+			violation = fmt.Errorf("block %d has committed without a batch that every voter had for an interval", s.height)
+		}
+	})
+	knownissue.ExpectFailure(t, "censoring-block-commits", violation)
 }
