@@ -74,6 +74,11 @@ func Open(fileSystem vfs.FS, path string, chainID types.Hash, dataPaths ...strin
 	return file, mark, nil
 }
 
+// ReadMark returns the mark of Open, without locking or creating a file.
+func ReadMark(fileSystem vfs.FS, path string, chainID types.Hash) (*consensus.VotingState, error) {
+	return (&File{fileSystem: fileSystem, path: path, chainID: chainID}).readMark(nil)
+}
+
 func (f *File) readMark(lockPaths []string) (highest *consensus.VotingState, err error) {
 	content, err := vfs.ReadFile(f.fileSystem, f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

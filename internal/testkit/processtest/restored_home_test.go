@@ -160,3 +160,23 @@ func TestAgreedHeightIsNotBelowAnAcknowledgedPayment(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "low-agreed-height", violation)
 }
+
+func TestExportRefusesToLeaveOutHeightsThatItsHomeShows(t *testing.T) {
+	const export = "founding export --home %s --name second --founders firm00 --out %s"
+	c, _ := createPrunedValidator(t)
+	home, backup, output := c.GetHomeDirectory("v000"), filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "export")
+	requireNoError(t, os.CopyFS(backup, os.DirFS(c.getDataDirectory("v000"))))
+	settings := chaintest.Must(config.LoadConfig(home))
+	markedHeight := chaintest.Must(signermark.ReadMark(vfs.OS{}, settings.SignerMarkFile, c.Genesis.GetChainID())).Position.Height
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.waitForMetricAbove("zuvaro_archived_height", int(markedHeight)+1)
+	c.stopNodes("v000")
+	requireNoError(t, errors.Join(os.RemoveAll(c.getDataDirectory("v000")), os.Rename(backup, c.getDataDirectory("v000"))))
+
+	expectText(t, runCommand(t, 2, export, home, output), "the signer mark", "was committed", "--give-up-lost-blocks")
+	requireNoError(t, os.Remove(settings.SignerMarkFile))
+	expectText(t, runCommand(t, 2, export, home, output), "the witness", "was committed")
+	c.loseMark("v000")
+	expectText(t, runCommand(t, 2, export, home, output), "the archive", "was committed")
+	expectText(t, runCommand(t, 0, export+" --give-up-lost-blocks", home, output), "Note: the archive")
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ type successorExport struct {
 	options                                            founding.SuccessorOptions
 	homeDirectory, otherHomeDirectory, outputDirectory string
 	height                                             uint64
+	givesUpLostBlocks                                  bool
 	forfeitures, forkProofPaths                        []string
 }
 
@@ -49,6 +51,7 @@ Pruned heights are read from the archive. The same height and flags give the sam
 	flags.StringVar(&e.options.Name, "name", "", "`NAME` of the new chain")
 	flags.StringSliceVar(&e.options.Founders, "founders", nil, "`NAMES` of the firms that will register")
 	flags.StringArrayVar(&e.forfeitures, "forfeit", nil, "move a firm's whole bond to an account, as `FIRM=ACCOUNT` (repeatable)")
+	flags.BoolVar(&e.givesUpLostBlocks, "give-up-lost-blocks", false, "export although the node's signer mark or archive shows later blocks, of which no copy survives")
 	command.MarkFlagsMutuallyExclusive("other-branch", "fork-proof")
 	requireFlags(command, "home", "out", "name", "founders")
 	return command
@@ -115,6 +118,12 @@ func (e *successorExport) exportNode(command *cobra.Command, node *founding.Stop
 	if err != nil {
 		return err
 	}
+	notes, err := node.CheckLostBlocks(command.Context(), e.homeDirectory, snapshot.GetHeight(), fork)
+	if err != nil && !e.givesUpLostBlocks {
+		return fmt.Errorf("%w. Export from a node, backup or archive that has them. Only if no copy survives, pass --give-up-lost-blocks", err)
+	} else if err != nil {
+		notes = append(notes, err.Error())
+	}
 	// A wrong flag is refused before the read of the whole history.
 	if _, _, err := founding.ExportSuccessor(snapshot, e.options, io.Discard); err != nil {
 		return err
@@ -122,13 +131,13 @@ func (e *successorExport) exportNode(command *cobra.Command, node *founding.Stop
 	if err := os.Mkdir(e.outputDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := e.writeFiles(command, node, snapshot); err != nil {
+	if err := e.writeFiles(command, node, snapshot, notes); err != nil {
 		return errors.Join(err, os.RemoveAll(e.outputDirectory))
 	}
 	return nil
 }
 
-func (e *successorExport) writeFiles(command *cobra.Command, node *founding.StoppedNode, snapshot *chain.Snapshot) (err error) {
+func (e *successorExport) writeFiles(command *cobra.Command, node *founding.StoppedNode, snapshot *chain.Snapshot, heightNotes []string) (err error) {
 	if e.options.ReferenceHashes, err = node.WriteReferenceFiles(command.Context(), snapshot, e.homeDirectory, e.outputDirectory); err != nil {
 		return err
 	}
@@ -151,7 +160,7 @@ func (e *successorExport) writeFiles(command *cobra.Command, node *founding.Stop
 	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "Height:  %d\nCharter: %s\n", snapshot.GetHeight(), charter.GetHash())
-	for _, note := range append(notes, entryNotes...) {
+	for _, note := range slices.Concat(heightNotes, notes, entryNotes) {
 		fmt.Fprintf(output, "Note: %s.\n", note)
 	}
 	return writeDocument(filepath.Join(e.outputDirectory, charterFileName), charter)
