@@ -70,7 +70,31 @@ func (c *Client) locateFirstUses(ctx context.Context, f *firm, rows []*row) erro
 	if err := c.fetchCurrentCommit(ctx, c.getQuorum(f.Firm)); err != nil {
 		return err
 	}
-	height := c.chain.getHeight()
+	return c.locateUsesUpTo(ctx, f, rows, c.chain.getHeight())
+}
+
+// CheckRecentUses reports for each of references whether the firm has used it. It saves the round trips that make CheckUses current, so it can miss
+// the latest quarter of a reference window, as far as the answering nodes lag.
+func (c *Client) CheckRecentUses(ctx context.Context, firmName string, references []string) ([]bool, error) {
+	f, err := c.getKeyedFirm(firmName)
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]*row, len(references))
+	for index, reference := range references {
+		if err := types.ValidateReference(reference); err != nil {
+			return nil, err
+		}
+		rows[index] = &row{firm: f, transfer: types.Transfer{Reference: reference}}
+	}
+	ctx, cancel := c.newCallContext(ctx)
+	defer cancel()
+	err = c.locateUsesUpTo(ctx, f, rows, 0)
+	return listUseFlags(rows), err
+}
+
+// locateUsesUpTo sets firstUse of each of rows, as of height or later.
+func (c *Client) locateUsesUpTo(ctx context.Context, f *firm, rows []*row, height types.Height) error {
 	for chunk := range slices.Chunk(rows, zuvarov1.MaxReferences) {
 		for pending := slices.Clone(chunk); len(pending) > 0; pending = slices.DeleteFunc(pending, func(r *row) bool { return !r.isUndecided }) {
 			if _, err := c.checkReferences(ctx, f, pending, height); err != nil {

@@ -86,11 +86,15 @@ func (c *Client) confirmUses(ctx context.Context, rows []*row, indexes []int) (c
 // That includes a probable one whose block they cannot read in time, which for a transfer without an asset is any lookalike.
 func (c *Client) CheckUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]bool, error) {
 	rows, err := c.locateTransfers(ctx, firmName, transfers)
+	return listUseFlags(rows), err
+}
+
+func listUseFlags(rows []*row) []bool {
 	isUsed := make([]bool, len(rows))
 	for index, r := range rows {
 		isUsed[index] = isUsedPosition(r.firstUse)
 	}
-	return isUsed, err
+	return isUsed
 }
 
 // locateTransfers returns a row with its firstUse for each of transfers.

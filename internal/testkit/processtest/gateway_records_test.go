@@ -192,7 +192,7 @@ func TestTimeoutOfASlowlyUploadedMessageNamesItsCause(t *testing.T) {
 	c, sample := startMessageChain(t)
 	g := startConfiguredGateway(t, "--devnet", c.Directory, "--firm", "firm00", "--timeout", "3s")
 	g.waitForAnswer(sample, "<TxSts>ACCC<")
-	c.stopNodes("v000", "v001", "v002", "v003")
+	c.stopNodes("v002", "v003")
 	reader, writer := io.Pipe()
 	go func() {
 		time.Sleep(time.Second)
@@ -206,7 +206,14 @@ func TestTimeoutOfASlowlyUploadedMessageNamesItsCause(t *testing.T) {
 	defer func() { _ = response.Body.Close() }()
 	// A busy machine can outlast the cached directory, whose read has its own error.
 	answer := strings.ReplaceAll(string(chaintest.Must(io.ReadAll(response.Body))), "</AddtlInf><AddtlInf>", "")
-	if response.StatusCode != http.StatusServiceUnavailable && !strings.Contains(answer, "last") {
-		t.Errorf("the answer is %s, expected the last error of a node", answer)
+	if response.StatusCode != http.StatusServiceUnavailable && !strings.Contains(answer, "rows") {
+		t.Errorf("the answer is %s, expected the rows that wait", answer)
 	}
+}
+
+func TestMessageDoesNotPayItsUpperCaseUETRAgainToAnotherAccount(t *testing.T) {
+	c, sample := startMessageChain(t)
+	c.submitRows(0, "", "101,202,1250,USD,"+strings.ToUpper(gatewaySampleUETR))
+	startGateway(t, c.Directory, "firm00").expectAnswer(gatewayMessagesPath, sample, "AM05", "lookalike")
+	expectBalance(t, c.Directory, "101", "998750.00")
 }

@@ -72,6 +72,7 @@ type gateway struct {
 	recorder  *iso20022.Recorder
 	// unresolvedMessageCount is not 0 while resolveTransactions runs.
 	unresolvedMessageCount atomic.Uint64
+	upperCaseLookups       upperCaseLookups
 	// ownAccounts caches an account's owner, which never changes.
 	ownAccounts sync.Map
 }
