@@ -28,7 +28,7 @@ const maxInitializationCount, initializationDelay = 10, 50 * time.Millisecond
 
 var (
 	errTokenCount     = errors.New("tokens match the URI's token, serial, manufacturer and model, expected 1")
-	errUnusablePIN    = errors.New("the PIN is empty, or the token has refused it before")
+	errUnusablePIN    = errors.New("the PIN was not sent")
 	ed25519Identifier = asn1.ObjectIdentifier{1, 3, 101, 112}
 )
 
@@ -135,7 +135,7 @@ func (k *tokenKey) openSession() error {
 		return fmt.Errorf("read pin-source: %w", err)
 	}
 	if pin == "" {
-		return errUnusablePIN
+		return fmt.Errorf("%w, because pin-source is empty", errUnusablePIN)
 	}
 	slot, err := k.findSlot()
 	if err != nil {
@@ -158,7 +158,7 @@ func (k *tokenKey) logIn(slot uint, pin string) error {
 	state.Lock()
 	defer state.Unlock()
 	if slices.Contains(state.refusedPINs, pin) {
-		return errUnusablePIN
+		return fmt.Errorf("%w, because the token has refused it before and could lock; correct pin-source or, if the token has this PIN now, restart the program", errUnusablePIN)
 	}
 	if err = k.module.Login(k.session, pkcs11.CKU_USER, pin); err == nil || errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
 		if err == nil {

@@ -54,7 +54,7 @@ func TestKeySignsAfterItsSessionEnds(t *testing.T) {
 		pin, expectedError string
 	}{
 		{key, "123456", ""}, {key, "111111", "CKR_PIN_INCORRECT"}, {key, "111111", "refused it before"}, {secondKey, "111111", "refused it before"},
-		{secondKey, "222222", "CKR_PIN_INCORRECT"}, {key, "111111", "refused it before"}, {key, "123456", ""},
+		{secondKey, "222222", "CKR_PIN_INCORRECT"}, {key, "111111", "restart the program"}, {key, "", "is empty"}, {key, "123456", ""},
 	} {
 		if err := module.CloseAllSessions(slot); err != nil {
 			t.Fatal(err)
