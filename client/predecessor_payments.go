@@ -30,10 +30,7 @@ func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfe
 		return nil
 	}
 	file := c.firms[firmName].earlierReferences
-	if use, isFound := file.FindPayment(transfer.GetReferenceQuery()); isFound {
-		if use.Status != types.StatusSettled {
-			return nil
-		}
+	if use, isFound := file.FindPayment(transfer.GetReferenceQuery()); isFound && use.Status == types.StatusSettled {
 		return &PredecessorPayment{Position: use.Position, Reference: transfer.Reference, HasSameTerms: true}
 	}
 	if !acceptsOtherTerms {

@@ -162,6 +162,10 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 	c.runOnline(0, "account set-default 201 --firm firm01")
 	c.submitRows(0, "", "101,301,1,USD,INV-1", "101,301,2,USD,12345", "101,default,3,USD,000777,firm01", "101,default,4,USD,Müller-7,firm01", "101,201,6,USD,Büro-2",
 		"101,default,1,USD,FEE,firm01", "101,default,1,USD,FEE part 2,firm01")
+	// The failed lookalike has the accounts of the successor, and must not hide the settled one.
+	c.submitRows(1, "", "102,202,1000001,USD,BIG-1")
+	c.submitRows(0, "", "301,102,1000000,USD,FUNDING")
+	c.submitRows(0, "", "102,201,1000001,USD,big-1")
 	writeTrade := func(names string) string {
 		return writeTemporaryFile(t, "trade.csv", "reference,trade_id,counterparty,debit_account,credit_account,amount,asset\n"+names+",102,201,5,USD\n\n")
 	}
@@ -188,6 +192,9 @@ func TestSuccessorRefusesChangedReferencesOfItsPredecessor(t *testing.T) {
 	expectText(t, submitRows(2, "101,default,4,USD,MULLER-7,firm01"), "a lookalike of MULLER-7", "of an earlier chain")
 	expectText(t, submitRows(2, "101,default,6,USD,PAID Buro-2,firm01"), "of an earlier chain")
 	expectText(t, submitRows(2, "102,default,5,USD,Zweite-Seite,firm01"), "of an earlier chain")
+	for _, reference := range []string{"PAID big-1", "PAID BIG-1", "Big-1"} {
+		expectText(t, submitRows(2, "102,default,1000001,USD,"+reference+",firm01"), "status settled", "of an earlier chain")
+	}
 	submitRows(0, "101,default,1,USD,FEE part 3,firm01")
 	expectText(t, runCommand(t, 2, "trade post %s --deadline 1h --config %s", writeTrade("AGAIN,FX-7 done,firm01"), configPath), `has made of "FX-7"`, "of an earlier chain")
 	runCommand(t, 3, "trade post %s --deadline 1h --config %s", writeTrade("NEXT,FX-7-C,firm01"), configPath)
