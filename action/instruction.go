@@ -72,6 +72,7 @@ func (a *PostInstruction) GetID(poster types.FirmID, reference string) GroupID {
 }
 
 // CancelInstruction ends the open instruction that holds Reference of Firm, which can be a trade reference.
+// The reference of a superseded side holds none: the affirmed trade needs its trade reference.
 type CancelInstruction struct {
 	Firm      types.FirmID `json:"firm"`
 	Reference string       `json:"reference"`

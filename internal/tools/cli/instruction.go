@@ -98,11 +98,16 @@ func newInstructionCancelCommand() *cobra.Command {
 			}
 			cancel := &action.CancelInstruction{Firm: firm.ID, Reference: getReference(spelling)}
 			r.description = fmt.Sprintf(format, spelling, firm.Name)
+			if tradeReference := r.findAffirmedTrade(firm.Name, cancel); tradeReference != "" {
+				cancel.Reference = tradeReference
+				r.description += fmt.Sprintf(", which continues as the affirmed trade %+q", tradeReference)
+			}
 			r.reviseReport = func(report *actionReport) { r.explainCancellation(report, firm.Name, cancel.Reference) }
 			return cancel, nil
 		})
 	command.Long = `Exit status 0 means that the instruction is withdrawn, now or earlier, and will never settle. Otherwise the reason
-says whether it has settled, has ended in another way, or has not arrived. --reference is that of the cancellation itself.`
+says whether it has settled, has ended in another way, or has not arrived. The reference of a superseded side stands for
+the trade that its firm has affirmed. --reference is that of the cancellation itself.`
 	command.Flags().StringVar(&submitter, "submitter", "", "`NAME` of the firm whose reference it is (default: the acting firm)")
 	command.Flags().StringVar(&counterparty, "counterparty", "", "cancel the trade with this id and the firm with this `NAME` or BIC")
 	return command
@@ -123,6 +128,20 @@ func (r *actionRun) findUsedSpelling(firm, text string, getReference func(spelli
 	return tablefile.ParseReference(text), nil
 }
 
+// findAffirmedTrade returns the trade reference to cancel if the target of cancel is a superseded side of firm, and otherwise "".
+// The preview spares an open target the lookup. explainCancellation reports a superseded side that an error has hidden here.
+func (r *actionRun) findAffirmedTrade(firm string, cancel *action.CancelInstruction) string {
+	ctx := r.command.Context()
+	if preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, cancel); err != nil || isAcceptedStatus(preview.GetStatus()) {
+		return ""
+	}
+	if side, err := r.client.GetTransfer(ctx, firm, cancel.Reference); err != nil || side.Status != types.StatusSuperseded.String() {
+		return ""
+	}
+	tradeReference, _ := r.client.FindTradeReference(ctx, firm, cancel.Reference)
+	return tradeReference
+}
+
 // explainCancellation looks up the reference that a cancellation did not find open, because a desk decides by its end whether to pay again.
 func (r *actionRun) explainCancellation(report *actionReport, firm, reference string) {
 	isAbsent := report.Status == types.StatusNotFound.String()
@@ -137,6 +156,8 @@ func (r *actionRun) explainCancellation(report *actionReport, firm, reference st
 		report.Reason = fmt.Sprintf("the instruction was not open, and may have settled; its lookup failed: %v", err)
 	case target.IsOpen():
 		report.TargetStatus, report.Reason = target.Status, "the instruction is open, and may settle; it may have arrived after this cancellation, so cancel it again with a new --reference"
+	case target.Status == types.StatusSuperseded.String():
+		report.TargetStatus, report.Reason = target.Status, "the firm has affirmed the counterparty's terms, which may have settled or still may; cancel them by TRADE_ID and --counterparty, with a new --reference"
 	default:
 		report.TargetStatus, report.Reason = target.Status, "the instruction had ended already: "+describeResult(&target)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -181,6 +182,9 @@ func newPaymentResponse(reference string, result client.Result, hasFurtherLegs b
 			report.Detail = result.Err.Error()
 		}
 	}
+	if report.Status == types.StatusSuperseded.String() {
+		report.Detail += "; " + payment.SupersededDetail
+	}
 	return newJSONResponse(statusCode, report)
 }
 
@@ -228,7 +232,20 @@ func (g *gateway) handleCancellation(request *exchange) (response, error) {
 		return response{}, err
 	}
 	ctx := request.Context()
-	return g.newLookupResponse(ctx, reference, g.cancelPayments(ctx, []client.Result{g.findResult(ctx, reference)})[0])
+	result := g.cancelReference(ctx, reference)
+	if result.Status != types.StatusSuperseded.String() {
+		return g.newLookupResponse(ctx, reference, result)
+	}
+	// The firm's side has ended, but the trade that it has affirmed can be open.
+	tradeReference, err := g.Client.FindTradeReference(ctx, g.Firm, reference)
+	if err != nil {
+		return newPaymentResponse(reference, client.Result{Status: client.StatusUnknown, Err: err}, false), nil
+	}
+	return newPaymentResponse(reference, g.cancelReference(ctx, tradeReference), true), nil
+}
+
+func (g *gateway) cancelReference(ctx context.Context, reference string) client.Result {
+	return g.cancelPayments(ctx, []client.Result{g.findResult(ctx, reference)})[0]
 }
 
 func (g *gateway) handleReceipt(request *exchange) (response, error) {

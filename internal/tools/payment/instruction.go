@@ -8,6 +8,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 )
 
+// SupersededDetail explains types.StatusSuperseded.
+const SupersededDetail = "the firm has affirmed the counterparty's terms, which may have settled or still may; zuvaro trade affirm prints their status"
+
 // DescribeStage says what an open instruction waits for. It returns "" for one that has ended.
 func DescribeStage(instruction *client.Instruction) string {
 	switch instruction.Stage {

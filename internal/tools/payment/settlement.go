@@ -62,7 +62,7 @@ func newRowResult(result *client.Result, latency time.Duration) rowResult {
 	if result.Err != nil {
 		text.detail = result.Err.Error()
 	} else if result.Status == types.StatusSuperseded.String() {
-		text.detail = "the firm has affirmed the counterparty's terms, which may have settled; zuvaro trade affirm prints their status"
+		text.detail = SupersededDetail
 	}
 	return rowResult{text: unique.Make(text), position: getPosition(result), latencyMilliseconds: uint32(latency.Milliseconds()), isRepeat: result.IsRepeat}
 }
