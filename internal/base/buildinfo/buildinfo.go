@@ -8,7 +8,7 @@ import (
 )
 
 // version is the newest release in CHANGELOG.md.
-const version = "0.5.0"
+const version = "0.6.0"
 
 // linkedCommit is set with -ldflags=-X by a build that has no Git checkout, such as that of a container image.
 var linkedCommit string
