@@ -51,9 +51,18 @@ func getStoreOptions(settings *config.Config) store.Options {
 	return options
 }
 
-// allocateReserveAtStart leaves half of the free space, so that the reserve does not stop a node that has run without one.
+func getAllocatedReserveBytes(settings *config.Config) uint64 {
+	const statBlockBytes = 512
+	var status syscall.Stat_t
+	if syscall.Stat(filepath.Join(settings.DataDirectory, reserveFileName), &status) != nil {
+		return 0
+	}
+	return uint64(status.Blocks) * statBlockBytes
+}
+
+// allocateReserveAtStart leaves half of the space that is free without the reserve, so that the reserve does not stop a node that has run without one.
 func allocateReserveAtStart(settings *config.Config, getAvailableBytes func() uint64) {
-	keptBytes := getAvailableBytes() / 2
+	keptBytes := (getAvailableBytes() + getAllocatedReserveBytes(settings)) / 2
 	allocateReserve(settings, func(stepBytes uint64) bool { return getAvailableBytes() >= keptBytes+stepBytes })
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -31,13 +29,10 @@ func TestReserveLeavesHalfOfANearlyFullDisk(t *testing.T) {
 	const freeBytes = 100 << 20
 	settings := config.NewValidatorDefault("v000")
 	settings.DataDirectory = t.TempDir()
-	getReservedBytes := func() uint64 {
-		var status syscall.Stat_t
-		_ = syscall.Stat(filepath.Join(settings.DataDirectory, reserveFileName), &status) // A missing file has no blocks.
-		return uint64(status.Blocks) * 512
+	for range 4 {
+		allocateReserveAtStart(&settings, func() uint64 { return freeBytes - min(freeBytes, getAllocatedReserveBytes(&settings)) })
 	}
-	allocateReserveAtStart(&settings, func() uint64 { return freeBytes - min(freeBytes, getReservedBytes()) })
-	if reservedBytes := getReservedBytes(); reservedBytes > freeBytes/2+1<<20 {
-		t.Errorf("the reserve takes %d of %d free bytes, expected at most half", reservedBytes, freeBytes)
+	if reservedBytes := getAllocatedReserveBytes(&settings); reservedBytes > freeBytes/2+1<<20 {
+		t.Errorf("after 4 starts the reserve takes %d of %d free bytes, expected at most half", reservedBytes, freeBytes)
 	}
 }
