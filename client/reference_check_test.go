@@ -91,6 +91,17 @@ func TestDamagedReferenceIsRefusedUnlessItIsDeclaredOriginalOrUsed(t *testing.T)
 	}
 }
 
+// Only a payment file refuses such a number, and advises the apostrophe.
+func TestMarkedNumberWithThePrecisionOfAFloatIsARepeat(t *testing.T) {
+	f := newFixture(t, longWindow)
+	c := f.newClient(0)
+	first := f.settle(c, newRow(0, "1234567890123457024", 1))
+	f.setFaults(nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) { // The fake index knows no lookalikes.
+		response.UsedReferences = []*zuvarov1.UsedReference{{Position: newPosition(types.Position{Height: first[0].Height, Index: first[0].Index})}}
+	}})
+	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "'1234567890123457024", 1))...)
+}
+
 func TestStaleOwnIndexCausesNoRefusalOfAPaidRow(t *testing.T) {
 	t.Parallel()
 	f, first, second, damaged := newFixture(t, longWindow), newRow(0, "INV-A", 1), newRow(0, "INV-B", 2), newRow(0, "15-Mar", 3)

@@ -216,9 +216,10 @@ func (e *entry) compareWithFirstResults(firstResults, ends map[*row]Result) []Re
 // The row itself must not change, because an open attempt may read it.
 func (r *row) getPaidTransfer(first *types.Outcome) types.Transfer {
 	transfer := r.transfer
-	if unmarked := strings.TrimPrefix(first.GetReference(), "'"); first.Action == nil &&
-		unmarked == strings.TrimPrefix(transfer.Reference, "'") && lookalike.CheckDamage(unmarked) != nil {
-		transfer.Reference = first.GetReference()
+	if unmarked := strings.TrimPrefix(first.GetReference(), "'"); first.Action == nil && unmarked == strings.TrimPrefix(transfer.Reference, "'") {
+		if _, mayBeRounded := lookalike.CheckPrecision(unmarked); mayBeRounded || lookalike.CheckDamage(unmarked) != nil {
+			transfer.Reference = first.GetReference()
+		}
 	}
 	return transfer
 }

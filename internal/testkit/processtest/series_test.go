@@ -70,3 +70,10 @@ func TestRoundedDecimalReferenceIsRefused(t *testing.T) {
 	c.runOnline(3, "instruction post 201:101:1.00:USD --deadline 1h --firm firm00 --reference 2345678.7654321")
 	expectText(t, c.runOnline(2, "instruction post 201:101:1.00:USD --deadline 1h --firm firm00 --reference 2345678.765"), `has made of "2345678.7654321"`)
 }
+
+func TestReferenceThatWasPaidWithPaddingIsRefusedWithoutIt(t *testing.T) {
+	c := startConsortium(t)
+	path := writeTemporaryFile(t, "padded.csv", "debit_account,credit_account,amount,asset,reference\n101,201,1,USD,INV5;;\n101,201,2,USD,INV6;;\n")
+	c.runOnline(0, "transfer submit %s", path)
+	expectText(t, c.submitRows(2, "", "101,201,1,USD,INV5", "101,201,2,USD,INV6", "101,201,3,USD,INV7"), `has made of "INV5;;"`)
+}

@@ -85,7 +85,7 @@ func (f *File) CompareWithHistory(ctx context.Context, c *client.Client) (refusa
 	})
 	check.finder = lookalike.NewOriginalFinder(func(yield func(string) bool) {
 		for index := range f.Rows {
-			if !yield(f.Rows[index].Reference) {
+			if text, _ := check.findTypedText(f.Rows[index].Reference); !yield(text) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
@@ -30,11 +31,24 @@ func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm stri
 	originals := finder.ListOriginals(text)
 	if h.file.message != nil && text != "" {
 		originals = iso20022.AddReturnIDSpellings(originals, text)
+	} else if rows := h.file.Rows; h.file.message == nil && (row == &rows[0] || row == &rows[len(rows)-1]) {
+		originals = appendPaddedTexts(originals, text) // Padding changes a whole column, and one original refuses the file.
 	}
 	if row.HasDefaultCredit && text != "" && h.client.HasPredecessorUses(firm) {
 		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
 	}
 	return originals
+}
+
+// appendPaddedTexts appends text as release 0.5.0 paid it from a file that a spreadsheet had padded with another list separator.
+func appendPaddedTexts(texts []string, text string) []string {
+	const maxPaddingLength = 16
+	for _, separator := range []string{";", ",", "|"} {
+		for count := 1; count <= maxPaddingLength; count++ {
+			texts = append(texts, text+strings.Repeat(separator, count), strings.Repeat(separator, count)+text)
+		}
+	}
+	return texts
 }
 
 // selectNewRows omits the rows whose references are used. A chain before protocol 3 answers no other query of their rerun.

@@ -51,7 +51,8 @@ func (t *tableReader) checkHeaderPadding() error {
 		if cellIndex := t.cellIndexes[index]; cellIndex >= 0 {
 			if name := t.header[cellIndex]; name != column.declaredName && strings.Trim(name, cellSeparators+"|") != name {
 				return &LineError{t.layout.HeaderLine, fmt.Errorf("column %.80q starts or ends with a list separator, so the file was probably saved "+
-					"with another one than its own, %q, which changes the cells of that column; use the original file", name, t.layout.Separator)}
+					"with another one than its own, %q, which changes the cells of that column; use the original file. "+
+					"If release 0.5.0 has paid this file, remove the separator from the header only, because a restored reference can pay again", name, t.layout.Separator)}
 			}
 		}
 	}
