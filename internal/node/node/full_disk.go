@@ -83,6 +83,19 @@ func allocateReserve(settings *config.Config, hasSpace func(stepBytes uint64) bo
 	}
 }
 
+// waitForRetry returns after fullDiskRetryDelay, or once the free space is far above both initialBytes, which the failed run began with, and
+// what that left. A quota fails writes on a disk with free space, so the space alone shows nothing.
+func waitForRetry(ctx context.Context, initialBytes uint64, getAvailableBytes func() uint64) error {
+	const pollInterval, minFreedBytes = 100 * time.Millisecond, 1 << 20
+	lowestBytes := min(initialBytes, getAvailableBytes())
+	for range fullDiskRetryDelay / pollInterval {
+		if err := wait.ForDelay(ctx, pollInterval); err != nil || getAvailableBytes() >= 2*lowestBytes+minFreedBytes {
+			return err
+		}
+	}
+	return nil
+}
+
 // fullDiskPruner prunes between the runs of a node that a full disk has ended.
 type fullDiskPruner struct {
 	settings *config.Config

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
@@ -34,5 +35,31 @@ func TestReserveLeavesHalfOfANearlyFullDisk(t *testing.T) {
 	}
 	if reservedBytes := getAllocatedReserveBytes(&settings); reservedBytes > freeBytes/2+1<<20 {
 		t.Errorf("after 4 starts the reserve takes %d of %d free bytes, expected at most half", reservedBytes, freeBytes)
+	}
+}
+
+func TestRetryOfAFullDiskWaitsOnlyUntilSpaceReturns(t *testing.T) {
+	const freeBytes = 1 << 30
+	for name, test := range map[string]struct {
+		initialBytes             uint64
+		freeDelay, expectedDelay time.Duration
+	}{
+		"freed during the wait":       {freeBytes, 250 * time.Millisecond, 300 * time.Millisecond},
+		"freed during the failed run": {0, 0, 100 * time.Millisecond},
+		"still full":                  {0, time.Hour, fullDiskRetryDelay},
+		"quota":                       {freeBytes, 0, fullDiskRetryDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			err := waitForRetry(t.Context(), test.initialBytes, func() uint64 {
+				if time.Since(startTime) < test.freeDelay {
+					return 0
+				}
+				return freeBytes
+			})
+			if delay := time.Since(startTime); err != nil || delay != test.expectedDelay {
+				t.Errorf("%s: the wait took %v with error %v, expected %v", name, delay, err, test.expectedDelay)
+			}
+		})
 	}
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
@@ -39,7 +38,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// fullDiskRetryDelay is how long a node with a full disk waits before it starts again.
+// fullDiskRetryDelay is how long a node with a full disk waits before it starts again, unless space returns.
 const fullDiskRetryDelay = 2 * time.Second
 
 // Options are the settings of Run that are not in the configuration file. All are optional.
@@ -144,7 +143,9 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 
 // retryOnFullDisk calls run again whenever a full disk has ended it. Meanwhile operator gives that diagnosis.
 func retryOnFullDisk(ctx context.Context, settings *config.Config, operator *operatorServer, logger *slog.Logger, run func() error) error {
+	getAvailableBytes := getStoreOptions(settings).GetAvailableBytes
 	for {
+		initialBytes := getAvailableBytes()
 		err := run()
 		if !isDiskFull(err) {
 			return err
@@ -153,7 +154,7 @@ func retryOnFullDisk(ctx context.Context, settings *config.Config, operator *ope
 		if err := operator.setHandler(ctx, newFullDiskHandler(settings, err)); err != nil {
 			return err
 		}
-		if wait.ForDelay(ctx, fullDiskRetryDelay) != nil {
+		if waitForRetry(ctx, initialBytes, getAvailableBytes) != nil {
 			return nil
 		}
 	}
