@@ -15,6 +15,8 @@ type draft struct {
 	costSum
 	signerCosts signerCosts
 	hasBatch    map[types.Hash]bool
+	// oversizedCost is that of the bundle of findOversizedShare, or 0. It takes nothing from the equal shares of the other firms.
+	oversizedCost types.Work
 }
 
 // CutRequest describes the next bundles of the block of Height and Round.
@@ -106,15 +108,10 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 		totalWeight += owner.weight.value
 	}
 	pacedCost := types.Work(request.BudgetFraction * float64(maxCost))
-	// A bundle above an equal share of pacedCost may never fit beside smaller ones, or into a short block at all. It goes first once it is paid for.
-	oversized := slices.DeleteFunc(slices.Clone(m.store.shares), func(owner *share) bool {
-		return owner.next == nil || owner.next.cost <= pacedCost/types.Work(m.config.Ledger.GetFirmCount()) || !hasHadLead(owner)
-	})
-	slices.SortStableFunc(oversized, func(left, right *share) int { return cmp.Compare(left.frontHeight, right.frontHeight) })
-	for _, owner := range oversized {
-		if m.hasSavedShare(owner, budget, totalWeight) {
-			m.takeEntry(owner.next, request, cut)
-		}
+	if owner := m.findOversizedShare(pacedCost, func(owner *share) bool { return hasHadLead(owner) && m.hasSavedShare(owner, budget, totalWeight) }); owner != nil {
+		earlierCost := m.draft.totalCost
+		m.takeEntry(owner.next, request, cut)
+		m.draft.oversizedCost = m.draft.totalCost - earlierCost
 	}
 	for active := slices.Clone(m.store.shares); ; {
 		if active = slices.DeleteFunc(active, func(owner *share) bool { return owner.next == nil || !hasHadLead(owner) }); len(active) == 0 {
@@ -124,12 +121,13 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 			return cmp.Compare(uint64(left.takenCost+left.next.cost)*right.weight.value, uint64(right.takenCost+right.next.cost)*left.weight.value)
 		})
 		blockCost := m.draft.totalCost + owner.next.cost
-		isWithinShare := (owner.takenCost+owner.next.cost <= equalShare && !owner.weight.isFailing) || m.hasSavedShare(owner, budget, totalWeight)
+		isWithinShare := (owner.takenCost+owner.next.cost <= equalShare && !owner.weight.isFailing && blockCost-m.draft.oversizedCost <= pacedCost) ||
+			(m.hasSavedShare(owner, budget, totalWeight) && blockCost <= pacedCost)
 		isFree := blockCost <= allowance && !cut.HasBacklog && m.draft.addCost(owner.next.cost, owner.weight).fitsFreeCost(allowance, owner.weight)
 		switch {
 		case owner.next.cost > maxCost: // No block can take it.
 			m.markVisited(owner.next)
-		case isFree || (isWithinShare && blockCost <= pacedCost):
+		case isFree || isWithinShare:
 			m.takeEntry(owner.next, request, cut)
 		default:
 			// The smaller bundles of larger shares must not use up the allowance that this one waits for.
@@ -137,6 +135,21 @@ func (m *Mempool) takeFairBundles(request *CutRequest, cut *Cut) {
 			active = slices.DeleteFunc(active, func(other *share) bool { return other == owner })
 		}
 	}
+}
+
+// findOversizedShare returns the share that has waited longest with a bundle above an equal share of pacedCost, among those that isDue
+// selects. Such a bundle may never fit beside smaller ones, or into a short block at all, so each block takes one first.
+func (m *Mempool) findOversizedShare(pacedCost types.Work, isDue func(*share) bool) (oldest *share) {
+	if m.draft.oversizedCost > 0 {
+		return nil
+	}
+	minCost := pacedCost / types.Work(m.config.Ledger.GetFirmCount())
+	for _, owner := range m.store.shares {
+		if owner.next != nil && owner.next.cost > minCost && (oldest == nil || owner.frontHeight < oldest.frontHeight) && isDue(owner) {
+			oldest = owner
+		}
+	}
+	return oldest
 }
 
 // hasSavedShare reports whether the first bundle of owner has waited for as many heights as its cost takes at its weight.

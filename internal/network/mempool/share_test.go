@@ -209,14 +209,19 @@ func TestMessageVisitsNoLaneThatWaitsAlready(t *testing.T) {
 	}
 }
 
+// newOversizedBundle returns the largest batch, whose rows each have three times the usual work.
+func newOversizedBundle(firm types.FirmID, number int) *types.Bundle {
+	body := newBundles(firm, 0, number, 1, types.MaxBatchTransfers)[0].Batches[0].BatchBody
+	for index := range body.Transfers {
+		body.Transfers[index].Reference += "Ü"
+	}
+	return signBundle(0, chaintest.Must(body.Sign(testChainID, testKey)))
+}
+
 // A block of 100 ms gets only this fraction of its budget. The other firms have a backlog of small bundles, if hasBacklog.
 func TestBundleAboveTheFractionOfAShortBlockCommits(t *testing.T) {
 	const budgetFraction, maxHeightCount = 0.29, 8
-	body := newBundles(1, 0, 0, 1, types.MaxBatchTransfers)[0].Batches[0].BatchBody
-	for index := range body.Transfers {
-		body.Transfers[index].Reference += "Ü" // The row then has three times the work.
-	}
-	large := signBundle(0, chaintest.Must(body.Sign(testChainID, testKey)))
+	large := newOversizedBundle(1, 0)
 	for _, hasBacklog := range []bool{false, true} {
 		cluster := newCluster(t, 4, 0)
 		cluster.maxBlockWork = 8 * types.MaxBatchTransfers
@@ -236,5 +241,29 @@ func TestBundleAboveTheFractionOfAShortBlockCommits(t *testing.T) {
 		if !isCommitted {
 			t.Errorf("%d blocks omit the large bundle, with hasBacklog = %t", maxHeightCount, hasBacklog)
 		}
+	}
+}
+
+// Three firms have a backlog of bundles that each exceed the fraction of a short block.
+func TestOversizedBundlesLeaveAQuietFirmItsShare(t *testing.T) {
+	cluster := newCluster(t, 4, 0)
+	cluster.maxBlockWork = 8 * types.MaxBatchTransfers
+	cluster.commitBlock()
+	for firm := types.FirmID(1); firm <= 3; firm++ {
+		for number := range 4 {
+			cluster.submitBundles(cluster.getNode(1), newOversizedBundle(firm, number))
+		}
+	}
+	for height := range 8 {
+		cluster.runInterval()
+		proposer, quiet := cluster.getNode(0), newBundles(4, 0, height, 2, 10)
+		block := proposer.TakeBundles(CutRequest{Height: proposer.height + 1, BudgetFraction: 0.15}).Bundles
+		cluster.submitBundles(cluster.getNode(2), quiet...)
+		cluster.scheduler.RunFor(200 * time.Millisecond)
+		block = append(block, proposer.TakeBundles(CutRequest{Height: proposer.height + 1, BudgetFraction: 0.29}).Bundles...)
+		if !containsBundle(block, quiet[0]) || !containsBundle(block, quiet[1]) {
+			t.Errorf("block %d omits a bundle of the quiet firm", proposer.height+1)
+		}
+		cluster.commitBlock(block...)
 	}
 }
