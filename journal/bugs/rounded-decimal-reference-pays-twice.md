@@ -12,6 +12,7 @@
 | Shorter ones and integers, of six digits or more | As many as 1,000 lookups allow; for a date at least one |
 
 - **Cost.** On four cores with blocks of 200 ms, old and new alternately: one row such as `1234001.123` took 0.23, 0.19 and 0.19 s, and now 0.40, 0.61 and 0.60 s; 1,000 rows 0.18 to 0.19 s, and now 0.80, 0.79 and 0.99 s. Files of 1 and 1,000 integers took 0.18 to 0.20 s with both.
+  A post is looked up for each leg: a model tester measured 3.8 s instead of 0.2 for 16 legs.
 - **Still open** beyond that budget, for an original of over 15 digits, and with a note beside the rounded number. The index finds only a whole reference.
 
 | Not built | Why |

@@ -240,3 +240,14 @@ func BenchmarkListOriginals(b *testing.B) {
 		})
 	}
 }
+
+func TestRepeatedNumberIsSearchedInFullOnlyTwice(t *testing.T) {
+	references := slices.Repeat([]string{"2027.100001"}, 100)
+	finder, count := lookalike.NewOriginalFinder(slices.Values(references)), 0
+	for _, reference := range references {
+		count += len(finder.ListOriginals(reference))
+	}
+	if count > 310_000 {
+		t.Errorf("%d equal numbers have %d originals, expected at most 310,000", len(references), count)
+	}
+}

@@ -1,6 +1,8 @@
 package lookalike
 
 import (
+	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -64,9 +66,15 @@ func (s *roundingSearch) addReference(reference string) {
 // getLostDigitCount returns the number of further decimal places with which the originals of reference are listed.
 func (s *roundingSearch) getLostDigitCount(reference string) (digitCount int) {
 	budget := maxNarrowOriginalCount / max(s.narrowCount, 1)
-	if _, fraction := splitGeneralNumber(reference); reference == s.firstWide || reference == s.lastWide {
+	switch _, fraction := splitGeneralNumber(reference); {
+	case !isWideNumber(reference, fraction):
+	case reference == s.firstWide: // Each counts once, because the returns of different payments can share an id.
+		s.firstWide = ""
 		return maxLostDigitCount
-	} else if isWideNumber(reference, fraction) {
+	case reference == s.lastWide:
+		s.lastWide = ""
+		return maxLostDigitCount
+	default:
 		budget = max(maxWideOriginalCount/max(s.wideCount, 1), 10)
 	}
 	for ; budget >= 10; budget /= 10 {
@@ -95,4 +103,21 @@ func appendUnroundedNumbers(texts []string, text string, lostDigitCount int) []s
 		}
 	}
 	return texts
+}
+
+// ListLongIntegers returns the integers of which a spreadsheet keeps text, by zeros or by rounding after 15 digits, unless that has lost more than
+// maxDigitCount of them. It omits the integer that precedes text, as the previous one of a series.
+func ListLongIntegers(text string, maxDigitCount int) (integers []string) {
+	lostCount := len(text) - spreadsheetDigitCount
+	if lostCount > maxDigitCount || findLongDigits(text) != text || !hasSpreadsheetPrecision(text) {
+		return nil
+	}
+	kept, _ := strconv.ParseInt(text[:spreadsheetDigitCount], 10, 64) // findLongDigits returns only digits.
+	step := int(math.Pow10(lostCount))
+	for rest := 1; rest < step; rest++ {
+		if integers = append(integers, fmt.Sprintf("%d%0*d", kept, lostCount, rest)); rest >= step/2 && rest < step-1 {
+			integers = append(integers, fmt.Sprintf("%d%0*d", kept-1, lostCount, rest))
+		}
+	}
+	return integers
 }

@@ -143,7 +143,7 @@ func TestChangedReturnIDOfAMessageFileIsRefused(t *testing.T) {
 		submitReturn(0, original)
 	}
 	submitReturn(0, "124")
-	submitReturn(0, "'2027011000000010")
+	submitReturn(0, "2027011000000010")
 	expectBalance(t, c.Directory, "201", "1011250.00")
 }
 

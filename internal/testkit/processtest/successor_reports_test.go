@@ -67,6 +67,8 @@ func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
 			"UETR", "OrgnlUETR", "EndToEndId", "OrgnlEndToEndId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt").Replace(sample)
 	}
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn("Ret-1")))
+	upperCaseUETR := gatewaySampleUETR[:24] + "000000000001"
+	c.submitRows(0, "", "101,201,1250,USD,"+strings.ToUpper(upperCaseUETR))
 	// This return debits another default account than the later messages.
 	c.runOnline(0, "account set-default 102 --firm firm00")
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn("Back-A")))
@@ -87,6 +89,10 @@ func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
 		expectText(t, runCommand(t, 2, "transfer submit %s --config %s", writeTemporaryFile(t, "return.xml", formatReturn(id)), configPath), "of an earlier chain")
 		g.expectAnswer(gatewayMessagesPath, formatReturn(id), "400 Bad", "earlier chain")
 	}
+	lowerCaseSample := strings.Replace(sample, gatewaySampleUETR, upperCaseUETR, 1)
+	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", writeTemporaryFile(t, "message.xml", lowerCaseSample), configPath), "of an earlier chain")
+	g.expectAnswer(gatewayMessagesPath, lowerCaseSample, "400 Bad", "earlier chain")
+	runCommand(t, 0, "transfer submit %s --config %s", writeTemporaryFile(t, "message.xml", strings.Replace(sample, gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000002", 1)), configPath)
 	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-1"), "<TxSts>ACCC<")
 	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-2"), "<TxSts>ACCC<")
 	const terms = `<OrgnlIntrBkSttlmAmt Ccy="USD">1250</OrgnlIntrBkSttlmAmt><InstdAgt><FinInstnId><BICFI>BBBBUS33</BICFI></FinInstnId></InstdAgt>`

@@ -34,6 +34,11 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	transactions := make([]*iso20022.Transaction, len(transfers))
 	for index := range transactions {
 		transactions[index] = &message.Transactions[index]
+		// The reference file has no terms that a UETR in JSON would share with its message, so any count.
+		if earlier := g.Client.FindPredecessorPayment(g.Firm, &transfers[index], true); earlier != nil && earlier.Reference != transfers[index].Reference &&
+			(earlier.HasSamePayee || earlier.HasSameAmount || !message.IsReturn()) {
+			return nil, newBadRequestError("line %d: a lookalike of the reference %q has settled on an earlier chain", transactions[index].Line, transfers[index].Reference)
+		}
 	}
 	results := g.settleTransactions(ctx, transactions, transfers)
 	g.resolveConflicts(ctx, transactions, transfers, results)
@@ -79,10 +84,6 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 	for index, payment := range payments {
 		if payment.NameErr != nil {
 			return nil, newBadRequestError("line %d: %w", message.Transactions[index].Line, payment.NameErr)
-		}
-		if earlier := g.Client.FindPredecessorPayment(g.Firm, &payment.Transfer, message.IsReturn()); earlier != nil && (earlier.HasSamePayee || earlier.HasSameAmount) &&
-			earlier.Reference != payment.Reference {
-			return nil, newBadRequestError("line %d: a return of that amount with a lookalike of this RtrId has settled on an earlier chain", message.Transactions[index].Line)
 		}
 		if err := cmp.Or(payment.LookupErr, g.checkOwnership(ctx, payment.Debit)); err != nil {
 			return nil, err

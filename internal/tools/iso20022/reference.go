@@ -3,10 +3,8 @@ package iso20022
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
@@ -70,19 +68,13 @@ func AddReturnIDSpellings(originals []string, returnID string) []string {
 	return originals
 }
 
-// CheckReturnIDs returns, by index of the transactions of m, the refusal of each RtrId that has lost digits in a spreadsheet.
-// It stands only if that return is unused. One long number that is exact shows that none is rounded.
+// CheckReturnIDs returns, by index of the transactions of m, the refusal of each RtrId that a spreadsheet has abbreviated.
+// It stands only if that return is unused. It must not advise a text marker, which would change the identity of the return.
 func (m *Message) CheckReturnIDs() map[int]error {
-	hasExactLongNumber := slices.ContainsFunc(m.Transactions, func(t Transaction) bool {
-		isLong, mayBeRounded := lookalike.CheckPrecision(t.transactionID)
-		return isLong && !mayBeRounded
-	})
 	refusals := map[int]error{}
 	for index := 0; index < len(m.Transactions) && m.IsReturn(); index++ {
-		id := m.Transactions[index].transactionID
-		if err := lookalike.CheckDamage(id); errors.Is(err, lookalike.ErrExponent) || (errors.Is(err, lookalike.ErrRounded) && !hasExactLongNumber) {
-			// The cause is not wrapped, so a used id stays a repeat: only a further return of one payment can round to it.
-			refusals[index] = fmt.Errorf("RtrId %q %s", id, err.Error())
+		if id := m.Transactions[index].transactionID; lookalike.HasExponent(id) {
+			refusals[index] = fmt.Errorf("RtrId %q has an exponent, so a spreadsheet has probably dropped digits; restore the original, or send the message to a gateway if this is the original", id)
 		}
 	}
 	return refusals

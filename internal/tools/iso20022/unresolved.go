@@ -11,8 +11,12 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxUnresolvedCount transactions take about 70 MB. Each further one evicts a random one.
-const maxUnresolvedCount = 200_000
+const (
+	// maxUnresolvedCount transactions take about 70 MB. Each further one evicts a random one.
+	maxUnresolvedCount = 200_000
+	// maxVersionCount versions of one transaction count as a conflict, so no further one is kept.
+	maxVersionCount = 8
+)
 
 // transactionID has all that a request needs to state of a transaction.
 type transactionID struct{ reference, messageID string }
@@ -20,11 +24,18 @@ type transactionID struct{ reference, messageID string }
 // statedTerms are the fields of a transaction that it can be rejected for.
 type statedTerms struct{ amount, currency, creditAgent string }
 
-type unresolvedTransaction struct {
+// version is one way in which the messages with an id have stated its terms. Different texts can mean the same payment.
+type version struct {
 	statedTerms
 	messageHash types.Hash
-	// isAmbiguous says that transactions with different terms had the id.
-	isAmbiguous bool
+	// previous is nil for the first. Its count is one lower.
+	previous *version
+	count    int
+}
+
+type unresolvedTransaction struct {
+	// latest has other terms than each of its predecessors.
+	latest *version
 	// endTime is when a request last ended without its result, and lookupTime when the ledger is asked next. Both are zero until then.
 	endTime, lookupTime time.Time
 }
@@ -44,8 +55,25 @@ func (t *Transaction) getStatedTerms() statedTerms {
 
 // isPaidBy reports whether used has the amount and the payee of every transaction that u stands for.
 func (u *unresolvedTransaction) isPaidBy(used *types.Outcome, directory *Directory) bool {
-	return !u.isAmbiguous && hasAmount(&used.Transfer, u.amount, u.currency) &&
-		(used.Transfer.Options.GetFields().MessageHash == u.messageHash || directory.isPayee(u.creditAgent, used))
+	for v := u.latest; v != nil; v = v.previous {
+		if v.count == maxVersionCount || !hasAmount(&used.Transfer, v.amount, v.currency) ||
+			(used.Transfer.Options.GetFields().MessageHash != v.messageHash && !directory.isPayee(v.creditAgent, used)) {
+			return false
+		}
+	}
+	return true
+}
+
+// addVersion reports whether u lacked the terms of t.
+func (u *unresolvedTransaction) addVersion(t *Transaction, messageHash types.Hash) bool {
+	count := 1
+	for v := u.latest; v != nil; v, count = v.previous, count+1 {
+		if v.statedTerms == t.getStatedTerms() || v.count == maxVersionCount {
+			return false
+		}
+	}
+	u.latest = &version{statedTerms{strings.Clone(t.amount), strings.Clone(t.currency), strings.Clone(t.creditAgent)}, messageHash, u.latest, count}
+	return true
 }
 
 // mayHaveOtherTerms reports whether an unresolved transaction with the id of the request t may differ from used.
@@ -64,11 +92,11 @@ func (r *Recorder) TrackMessage(m *Message) (finishMessage func(results []client
 	defer s.mutex.Unlock()
 	for index := range m.Transactions {
 		t := &m.Transactions[index]
-		if known, isKnown := s.byID[t.getID()]; !isKnown {
-			s.addTransaction(t, m.hash)
-			isAdded[index] = true
-		} else if known.statedTerms != t.getStatedTerms() {
-			known.isAmbiguous = true
+		known, isKnown := s.byID[t.getID()]
+		if isAdded[index] = !isKnown; !isKnown {
+			s.evictIfFull()
+		}
+		if known.addVersion(t, m.hash) {
 			s.byID[t.getID().cloneID()] = known
 		}
 	}
@@ -80,7 +108,7 @@ func (r *Recorder) TrackMessage(m *Message) (finishMessage func(results []client
 			t := &m.Transactions[index]
 			known, isKnown := s.byID[t.getID()]
 			isResolved := (isRefused && isAdded[index]) || (results != nil && (results[index].HasReceipt() || findRejectingPayment(&results[index]) != nil))
-			if isResolved && !known.isAmbiguous && known.statedTerms == t.getStatedTerms() {
+			if isResolved && isKnown && known.latest.count == 1 && known.latest.statedTerms == t.getStatedTerms() {
 				delete(s.byID, t.getID())
 			} else if isKnown {
 				known.endTime, known.lookupTime, hasUnresolved = now, now, true
@@ -96,15 +124,13 @@ func (id transactionID) cloneID() transactionID {
 	return transactionID{strings.Clone(id.reference), strings.Clone(id.messageID)}
 }
 
-func (s *unresolvedSet) addTransaction(t *Transaction, messageHash types.Hash) {
+func (s *unresolvedSet) evictIfFull() {
 	if len(s.byID) >= maxUnresolvedCount {
 		for id := range s.byID {
 			delete(s.byID, id)
 			break
 		}
 	}
-	terms := statedTerms{strings.Clone(t.amount), strings.Clone(t.currency), strings.Clone(t.creditAgent)}
-	s.byID[t.getID().cloneID()] = unresolvedTransaction{statedTerms: terms, messageHash: messageHash}
 }
 
 // listDueTransactions returns as many as one message has of those whose lookupTime has passed.

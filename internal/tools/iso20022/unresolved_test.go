@@ -26,7 +26,7 @@ func TestRefusedMessageLeavesOnlyEarlierTransactionsUnresolved(t *testing.T) {
 	}
 	for _, amount := range []string{"1", "2"} {
 		r.TrackMessage(newTrackedMessage("A", amount))(nil, true)
-		if unresolved, isFound := r.unresolved.byID[transactionID{"A", "MSG-1"}]; !isFound || unresolved.isAmbiguous != (amount != "1") {
+		if unresolved, isFound := r.unresolved.byID[transactionID{"A", "MSG-1"}]; !isFound || strconv.Itoa(unresolved.latest.count) != amount {
 			t.Errorf("a refused message with the amount %s leaves %+v", amount, unresolved)
 		}
 	}
@@ -42,5 +42,19 @@ func TestUnresolvedTransactionsAreBounded(t *testing.T) {
 	if len(r.unresolved.byID) != maxUnresolvedCount || len(ids) != maxTransactionCount ||
 		!r.unresolved.mayHaveOtherTerms(last, &types.Outcome{Transfer: types.Transfer{Amount: 2, Asset: recordAsset}}, &Directory{}) {
 		t.Errorf("%d transactions are kept and %d are due, expected %d with the last one, and %d", len(r.unresolved.byID), len(ids), maxUnresolvedCount, maxTransactionCount)
+	}
+}
+
+func TestResendWithAnotherSpellingOfItsAmountIsNoOtherPayment(t *testing.T) {
+	r := &Recorder{unresolved: unresolvedSet{byID: map[transactionID]unresolvedTransaction{}}}
+	asset, _ := types.NewAsset("USD", 2)
+	paid, directory := &types.Outcome{Transfer: types.Transfer{Credit: 201, Amount: 500, Asset: asset}}, &Directory{Agents: Agents{"BBBBUS33XXX": {"USD": 201}}}
+	for _, amount := range []string{"5.00", "5.0", "5", "5.01"} {
+		message := newTrackedMessage("A", amount)
+		message.hash[0] = 1
+		r.TrackMessage(message)(nil, false)
+		if hasOtherTerms := r.unresolved.mayHaveOtherTerms(&message.Transactions[0], paid, directory); hasOtherTerms != (amount == "5.01") {
+			t.Errorf("after a message with the amount %s, the id has other terms than 5.00: %t", amount, hasOtherTerms)
+		}
 	}
 }

@@ -16,11 +16,17 @@ import (
 
 const earlierChainText = " of an earlier chain"
 
+// A long numeric RtrId that ends in zeros is looked up with up to that many other last digits. No text marker can declare it original.
+const maxLostIDDigitCount, maxLostSampleDigitCount = 2, 5
+
 // findTypedText returns the part of reference that a person or a spreadsheet can have changed, and the function that makes a
 // reference of such a text. In a message that is only an RtrId, because the reader refuses any change of a UETR's form.
 func (h *historyCheck) findTypedText(reference string) (text string, getReference func(string) string) {
 	if h.file.message == nil {
 		return reference, func(text string) string { return text }
+	}
+	if h.returnIDs[reference] == "" {
+		return "", func(string) string { return reference }
 	}
 	return h.returnIDs[reference], func(text string) string { return iso20022.ReplaceReturnID(reference, text) }
 }
@@ -29,12 +35,19 @@ func (h *historyCheck) findTypedText(reference string) (text string, getReferenc
 func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm string, row *tablefile.TransferRow) []string {
 	text, _ := h.findTypedText(row.Reference)
 	originals := finder.ListOriginals(text)
-	if h.file.message != nil && text != "" {
-		originals = iso20022.AddReturnIDSpellings(originals, text)
-	} else if rows := h.file.Rows; h.file.message == nil && (row == &rows[0] || row == &rows[len(rows)-1]) {
-		originals = appendPaddedTexts(originals, text) // Padding changes a whole column, and one original refuses the file.
+	// A spreadsheet changes a whole column, and one original refuses the file, so a costly search takes only two rows.
+	isSample := row == &h.file.Rows[0] || row == &h.file.Rows[len(h.file.Rows)-1]
+	switch {
+	case h.file.message == nil && isSample:
+		originals = appendPaddedTexts(originals, text)
+	case h.file.message != nil && text != "":
+		lostDigitCount := maxLostIDDigitCount
+		if isSample {
+			lostDigitCount = maxLostSampleDigitCount
+		}
+		originals = append(iso20022.AddReturnIDSpellings(originals, text), lookalike.ListLongIntegers(text, lostDigitCount)...)
 	}
-	if row.HasDefaultCredit && text != "" && h.client.HasPredecessorUses(firm) {
+	if row.HasDefaultCredit && h.client.HasPredecessorUses(firm) {
 		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
 	}
 	return originals
@@ -117,7 +130,7 @@ func (s suspectRow) newRefusal(earlier *client.Result) error {
 	terms, remedy := "which has the same accounts and amount", "give it a reference that does not contain or resemble that one"
 	if s.predecessorPayment == nil {
 		original, remedy = earlier.GetOutcome().GetReference(), "add the earlier row unchanged to this file, where it pays nothing again, or "+remedy
-	} else if original, chain = cmp.Or(s.predecessorPayment.Reference, "a lookalike of "+s.original), earlierChainText; !s.predecessorPayment.HasSameTerms {
+	} else if original, chain = cmp.Or(s.predecessorPayment.Reference, "a lookalike of "+cmp.Or(s.original, s.row.Reference)), earlierChainText; !s.predecessorPayment.HasSameTerms {
 		terms, remedy = "which may have paid the same amount to an earlier default account", "state its credit_account, or "+remedy
 	}
 	return newOriginalError("reference", s.row.Reference, original, terms, earlier, chain, remedy)
