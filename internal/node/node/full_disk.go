@@ -136,6 +136,7 @@ func (p *fullDiskPruner) pruneWithReserve(ctx context.Context, prune func(contex
 	}
 	directory := p.settings.DataDirectory
 	initialBytes, _ := getDiskSpace(directory)
+	releasedBytes := getAllocatedReserveBytes(p.settings)
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	poller.Go(func() {
@@ -147,7 +148,7 @@ func (p *fullDiskPruner) pruneWithReserve(ctx context.Context, prune func(contex
 	}
 	cancel()
 	poller.Wait()
-	allocateReserve(p.settings, func(uint64) bool { return true })
+	allocateReserve(p.settings, func(stepBytes uint64) bool { return getAllocatedReserveBytes(p.settings)+stepBytes/2 < releasedBytes })
 	p.lastEndTime = time.Now()
 }
 

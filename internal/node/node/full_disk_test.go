@@ -63,3 +63,14 @@ func TestRetryOfAFullDiskWaitsOnlyUntilSpaceReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestPruningTakesBackOnlyTheReserveThatItReleased(t *testing.T) {
+	settings := config.NewValidatorDefault("v000")
+	settings.DataDirectory, settings.Archive.Location, settings.Archive.RetainHeights = t.TempDir(), t.TempDir(), 100
+	allocateReserve(&settings, func(uint64) bool { return getAllocatedReserveBytes(&settings) < 20<<20 })
+	expectedBytes, pruner := getAllocatedReserveBytes(&settings), fullDiskPruner{settings: &settings, logger: slog.New(slog.DiscardHandler)}
+	pruner.pruneWithReserve(t.Context(), func(context.Context) error { return nil })
+	if actualBytes := getAllocatedReserveBytes(&settings); max(actualBytes, expectedBytes)-min(actualBytes, expectedBytes) > 1<<20 {
+		t.Errorf("the reserve has %d bytes, expected %d", actualBytes, expectedBytes)
+	}
+}
