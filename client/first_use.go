@@ -17,8 +17,8 @@ import (
 
 // FindFirstUses submits nothing. For each of transfers it returns the verified first result of the firm's use of that reference, or else
 // of a lookalike for the same accounts and amount. That is the zero Result if there is none, and StatusUnknown if no node proved it.
-// In a transfer without an asset, the CreditFirm of its options stands for any account of that firm, a MessageHash for any two accounts,
-// and a failed lookalike does not count.
+// In a transfer without an asset, the CreditFirm of its options stands for any account of that firm, a MessageHash for any debit account
+// and, without a CreditFirm, any credit account; and a failed lookalike does not count.
 func (c *Client) FindFirstUses(ctx context.Context, firmName string, transfers []types.Transfer) ([]Result, error) {
 	rows, err := c.locateTransfers(ctx, firmName, transfers)
 	if err != nil || len(rows) == 0 {
@@ -181,7 +181,7 @@ func getLookupQuery(transfer *types.Transfer) types.ReferenceQuery {
 	switch {
 	case transfer.Asset != types.Asset{}:
 	case !transfer.Options.GetFields().MessageHash.IsZero():
-		return types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms()}
+		return types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms(*cmp.Or(transfer.Options.GetFields().CreditFirm, new(types.AnyPayee)))}
 	case transfer.GetPayeeTerms() != 0:
 		return types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()}
 	}

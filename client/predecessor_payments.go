@@ -40,7 +40,7 @@ func (c *Client) FindPredecessorPayment(firmName string, transfer *types.Transfe
 	payeeUse, hasSamePayee := file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetPayeeTerms()})
 	hasSameAmount := false
 	if !hasSamePayee && !transfer.Options.GetFields().MessageHash.IsZero() {
-		payeeUse, hasSameAmount = file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms()})
+		payeeUse, hasSameAmount = file.FindPayment(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms(types.AnyPayee)})
 	}
 	if hasSamePayee || hasSameAmount {
 		if use != payeeUse {

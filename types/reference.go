@@ -63,9 +63,14 @@ func (t *Transfer) GetTermsForPayee(payee FirmID) uint64 {
 	return t.hashTerms(0)&^(payeeMask|7) | uint64(payee)<<payeeShift | 4
 }
 
-// GetAmountTerms is GetTerms for two accounts 0, with 5 in bits 0 to 2. They are payee terms for any payee and any debit account,
+// AnyPayee is the firm of amount terms that find a lookalike whomever it paid.
+const AnyPayee FirmID = 0xffff
+
+// GetAmountTerms is GetTermsForPayee for the debit account 0, with 5 in bits 0 to 2. They are payee terms for any debit account,
 // which suits a message: it names no account, and its reference has a UETR.
-func (t *Transfer) GetAmountTerms() uint64 { return (&Transfer{Amount: t.Amount}).hashTerms(0)&^7 | 5 }
+func (t *Transfer) GetAmountTerms(payee FirmID) uint64 {
+	return (&Transfer{Amount: t.Amount}).GetTermsForPayee(payee) | 1
+}
 
 // HasAmountTerms reports whether Terms is a result of GetAmountTerms.
 func (q ReferenceQuery) HasAmountTerms() bool { return q.Terms&7 == 5 }
@@ -114,7 +119,7 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 func (q ReferenceQuery) MatchesRow(row *Outcome) bool {
 	used := row.GetReferenceQuery()
 	if q.HasAmountTerms() {
-		used.Terms = row.Transfer.GetAmountTerms()
+		used.Terms = row.Transfer.GetAmountTerms(q.GetPayee())
 	} else if q.HasPayeeTerms() {
 		used.Terms = cmp.Or(row.Transfer.GetPayeeTerms(), row.Transfer.GetTermsForPayee(q.GetPayee()))
 	}

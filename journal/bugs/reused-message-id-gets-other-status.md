@@ -12,6 +12,7 @@
 
 - **Unlike the earlier queue,** it adds no kind of record, and writes only for a conflict that a receipt proves. An ordinary timeout costs one lookup.
 - **A regression,** which a model tester of the fix found: a resend with `5.0` for `5.00` counted as a conflict. Each spelling is now kept and compared with the payment (`TestResendWithAnotherSpellingOfItsAmountIsNoOtherPayment`).
+- **Another:** the repeat of a JSON payment to another account of the payee counted as one. The loop now compares the accounts' owners, as a resend does (`TestTimedOutRepeatOfAPaymentToAnotherAccountIsNoConflict`).
 - **What remains.** A second message that never arrives, is refused as a whole, is sent as a file, or is lost with its gateway or beyond 200,000 others; and a request to another gateway before the record is stored.
   That gateway and the ledger are then in the same state as without the second message, and the request has the bytes of the documented one for the first. So only the first attempt can help.
 - **Test.** `TestUnansweredResendHidesNoOtherUnansweredMessage`, which ends with the expected failure.

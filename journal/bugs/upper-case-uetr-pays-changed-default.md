@@ -3,7 +3,7 @@
 - **Found by** a model tester of the gateway and of payment files.
 - **Symptom.** JSON or a file paid under a UETR in upper case. The payee changed its default account, and the pacs.009 with that UETR paid again.
 - **Cause.** The ledger refuses a lookalike only for the same accounts, and the gateway looked up nothing before a payment message.
-- **Fix.** It looks up the upper-case spelling, without the round trips that make a read current. Only a hit leads to the full lookup.
+- **Fix.** It looks up the upper-case spelling, without the round trips that make a read current. Only a transaction with a hit waits for that receipt. At first its whole message did, which a model tester showed in an outage of the archive.
 
 Messages of one payment, 2,000 a second for 11 s, with four validators on four cores of a busy machine. Each option alternated with the code without a lookup, which added -9 to 7 ms and took 5.7 to 6.3 s:
 

@@ -80,7 +80,7 @@ func (b *Builder) Add(query types.ReferenceQuery, use Use) { b.entries.addUse(qu
 func (b *Builder) AddPayeeKeys(transfer *types.Transfer, payee types.FirmID, use Use) {
 	keys := listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetTermsForPayee(payee)})
 	if !transfer.Options.GetFields().MessageHash.IsZero() {
-		keys = append(keys, listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms()})...)
+		keys = append(keys, listLookalikeKeys(types.ReferenceQuery{Reference: transfer.Reference, Terms: transfer.GetAmountTerms(types.AnyPayee)})...)
 	}
 	for _, key := range keys {
 		b.entries.unsorted = append(b.entries.unsorted, newEntry(key, use))

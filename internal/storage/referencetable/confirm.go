@@ -117,7 +117,7 @@ func (t *Tables) selectUse(ctx context.Context, firm types.FirmID, query types.R
 // mayPayPayee is false if query has payee terms, and row credits no account of that firm. A lookup has one answer, so such a
 // row would hide the payment, and so would one that has failed.
 func (t *Tables) mayPayPayee(query types.ReferenceQuery, row *types.Outcome) bool {
-	if !query.HasPayeeTerms() || query.HasAmountTerms() {
+	if !query.HasPayeeTerms() || query.GetPayee() == types.AnyPayee {
 		return true
 	}
 	account, isFound := t.config.State.GetAccount(row.Transfer.Credit)

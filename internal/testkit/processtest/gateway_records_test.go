@@ -214,6 +214,24 @@ func TestTimeoutOfASlowlyUploadedMessageNamesItsCause(t *testing.T) {
 func TestMessageDoesNotPayItsUpperCaseUETRAgainToAnotherAccount(t *testing.T) {
 	c, sample := startMessageChain(t)
 	c.submitRows(0, "", "101,202,1250,USD,"+strings.ToUpper(gatewaySampleUETR))
-	startGateway(t, c.Directory, "firm00").expectAnswer(gatewayMessagesPath, sample, "AM05", "lookalike")
-	expectBalance(t, c.Directory, "101", "998750.00")
+	transaction := sample[strings.Index(sample, "<CdtTrfTxInf>"):strings.Index(sample, "</FICdtTrf>")]
+	other := strings.Replace(transaction, gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000001", 1)
+	g := startGateway(t, c.Directory, "firm00")
+	g.expectAnswer(gatewayMessagesPath, strings.NewReplacer(transaction, transaction+other, "<NbOfTxs>1", "<NbOfTxs>2").Replace(sample), "AM05", "lookalike", "<TxSts>ACCC<")
+	expectBalance(t, c.Directory, "101", "997500.00")
+	// A lookalike for another firm is another payment.
+	g.expectAnswer(gatewayMessagesPath, strings.ReplaceAll(sample, "BBBBUS33", "CCCCDEFF"), "<TxSts>ACCC<")
+}
+
+func TestTimedOutRepeatOfAPaymentToAnotherAccountIsNoConflict(t *testing.T) {
+	c, sample := startMessageChain(t)
+	c.submitRows(0, "", "101,202,1250,USD,"+gatewaySampleUETR)
+	g := startConfiguredGateway(t, "--devnet", c.Directory, "--firm", "firm00", "--timeout", "2s")
+	c.stopNodes("v000", "v001", "v002", "v003")
+	g.expectAnswer(gatewayMessagesPath, sample, "503 Service Unavailable")
+	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v002", "v003"))
+	// The gateway has resolved the message once it no longer doubts it, and misses only its record.
+	g.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "MSG-1"), "OrgnlMsgId is missing")
+	g.waitForAnswer(sample, "<TxSts>ACCC<")
+	g.waitForAnswer(formatMessageRequest(gatewaySampleUETR, "MSG-1"), "<TxSts>ACCC<")
 }

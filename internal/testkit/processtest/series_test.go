@@ -1,7 +1,9 @@
 package processtest
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,5 +77,15 @@ func TestReferenceThatWasPaidWithPaddingIsRefusedWithoutIt(t *testing.T) {
 	c := startConsortium(t)
 	path := writeTemporaryFile(t, "padded.csv", "debit_account,credit_account,amount,asset,reference\n101,201,1,USD,INV5;;\n101,201,2,USD,INV6;;\n")
 	c.runOnline(0, "transfer submit %s", path)
-	expectText(t, c.submitRows(2, "", "101,201,1,USD,INV5", "101,201,2,USD,INV6", "101,201,3,USD,INV7"), `has made of "INV5;;"`)
+	var rows []string
+	for index := range 100 {
+		rows = append(rows, fmt.Sprint("101,201,3,USD,N", index))
+	}
+	expectText(t, c.submitRows(2, "", rows[0], "101,201,1,USD,INV5", "101,201,2,USD,INV6", rows[1]), `has made of "INV5;;"`)
+	content := paymentHeader + strings.Join(slices.Insert(rows, 50, "101,201,1,USD,INV5"), ",\n") + ",\n"
+	var violation error
+	if devnettest.NewCommand(t, "transfer", "submit", writeTemporaryFile(t, "large.csv", content), "--devnet", c.Directory).Run() == nil {
+		violation = errors.New("INV5 pays again between 50 new rows on each side")
+	}
+	knownissue.ExpectFailure(t, "padded-rows-between-new-rows-pay-twice", violation)
 }

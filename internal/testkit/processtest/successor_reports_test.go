@@ -75,6 +75,7 @@ func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
 	c.runOnline(0, "account set-default 101 --firm firm00")
 	c.runOnline(0, "account set-default 202 --firm firm01")
 	predecessorGateway := startGateway(t, c.Directory, "firm00")
+	predecessorGateway.expectAnswer(gatewayMessagesPath, strings.ReplaceAll(formatReturn("rET-1"), "BBBBUS33", "CCCCDEFF"), "<TxSts>ACCC<")
 	for _, id := range []string{"RET-1", "bACK-A"} {
 		predecessorGateway.expectAnswer(gatewayMessagesPath, formatReturn(id), "AM05", "lookalike")
 		c.runOnline(1, "transfer submit %s", writeTemporaryFile(t, "return.xml", formatReturn(id)))

@@ -47,8 +47,8 @@ func (p *Payment) Matches(first *types.Outcome, accounts map[types.AccountID]cli
 	case !p.IsCreditDerived:
 		// The ledger has checked the payee of a row that named one.
 		return first.Transfer.Credit == p.Credit && (p.NameErr == nil || firstFields.CreditFirm != nil)
-	case p.IsMessage && (fields.MessageHash == firstFields.MessageHash || first.GetReference() != p.Reference):
-		return true // The lookup finds one other spelling of the UETR and the RtrId, so that must count whomever it paid.
+	case p.IsMessage && fields.MessageHash == firstFields.MessageHash:
+		return true
 	case fields.CreditFirm != nil && firstFields.CreditFirm != nil:
 		return *fields.CreditFirm == *firstFields.CreditFirm
 	}

@@ -20,13 +20,13 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	transfers, err := g.prepareTransfers(ctx, func(directory *iso20022.Directory) ([]types.Transfer, error) {
 		return message.ListTransfers(directory, g.getDefaultDeadline())
 	})
-	needsLookalikes := message.IsReturn()
-	if err == nil && !needsLookalikes {
-		needsLookalikes, err = g.hasUpperCaseUse(ctx, transfers)
+	// A lookalike of an RtrId is no conflict if it used an earlier default account, so a return needs the lookup first.
+	if isBadRequest(err) || (err == nil && message.IsReturn()) {
+		transfers, err = g.restoreTransfers(ctx, message)
 	}
-	// A lookalike is no conflict if it used other accounts, such as an earlier default, so it needs the lookup first.
-	if isBadRequest(err) || (err == nil && needsLookalikes) {
-		transfers, err = g.restoreTransfers(ctx, message, needsLookalikes)
+	var hasUpperCaseUse []bool
+	if err == nil && !message.IsReturn() {
+		hasUpperCaseUse, err = g.checkUpperCaseUses(ctx, transfers)
 	}
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 			return nil, newBadRequestError("line %d: a lookalike of the reference %q has settled on an earlier chain", transactions[index].Line, transfers[index].Reference)
 		}
 	}
-	results := g.settleTransactions(ctx, transactions, transfers)
+	results := g.settleWithUpperCaseUses(ctx, transactions, transfers, hasUpperCaseUse)
 	g.resolveConflicts(ctx, transactions, transfers, results)
 	for index := range results {
 		results[index] = iso20022.CheckReturnIdentity(&transfers[index], iso20022.ResolveEarlierConflict(ctx, g.Client, g.Firm, &transfers[index], results[index]))
@@ -65,7 +65,7 @@ func isBadRequest(err error) bool {
 }
 
 // restoreTransfers is prepareTransfers, with the earlier accounts for each transaction that was executed.
-func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Message, needsLookalikes bool) ([]types.Transfer, error) {
+func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Message) ([]types.Transfer, error) {
 	directory, err := g.getDirectory(ctx, time.Now().Add(-maxDirectoryAge))
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (g *gateway) restoreTransfers(ctx context.Context, message *iso20022.Messag
 		return nil, newBadRequestError("%w", err)
 	}
 	for index := range payments {
-		payments[index].IgnoresLookalikes = !needsLookalikes
+		payments[index].IgnoresLookalikes = !message.IsReturn()
 	}
 	if err := firstuse.RestoreAccounts(ctx, g.Client, g.Firm, payments); err != nil {
 		return nil, fmt.Errorf("look up earlier payments: %w", err)

@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/firstuse"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/iso20022"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,8 +32,8 @@ type upperCaseLookup struct {
 	err        error
 }
 
-// hasUpperCaseUse reports whether a payment in JSON or a file may have the UETR of one of transfers in upper case.
-func (g *gateway) hasUpperCaseUse(ctx context.Context, transfers []types.Transfer) (bool, error) {
+// checkUpperCaseUses reports for each of transfers whether a payment in JSON or a file has its UETR in upper case.
+func (g *gateway) checkUpperCaseUses(ctx context.Context, transfers []types.Transfer) ([]bool, error) {
 	references := make([]string, len(transfers))
 	for index := range transfers {
 		references[index] = strings.ToUpper(transfers[index].Reference)
@@ -44,9 +49,12 @@ func (g *gateway) hasUpperCaseUse(ctx context.Context, transfers []types.Transfe
 	lookups.mutex.Unlock()
 	select {
 	case <-lookup.done:
-		return lookup.err == nil && slices.Contains(lookup.isUsed[offset:][:len(references)], true), lookup.err
+		if lookup.err != nil {
+			return nil, lookup.err
+		}
+		return lookup.isUsed[offset:][:len(references)], nil
 	case <-ctx.Done():
-		return false, g.Client.NewTimeoutError(g.Firm)
+		return nil, g.Client.NewTimeoutError(g.Firm)
 	}
 }
 
@@ -57,4 +65,47 @@ func (g *gateway) runUpperCaseLookup(ctx context.Context) {
 	g.upperCaseLookups.mutex.Unlock()
 	lookup.isUsed, lookup.err = g.Client.CheckRecentUses(ctx, g.Firm, lookup.references)
 	close(lookup.done)
+}
+
+// settleWithUpperCaseUses is settleTransactions. A transfer with hasUse first gets the accounts of that use, if that has its amount and payee,
+// so that the ledger refuses it as a lookalike. The others do not wait for that, because the use may be in an unreadable block.
+func (g *gateway) settleWithUpperCaseUses(ctx context.Context, transactions []*iso20022.Transaction, transfers []types.Transfer, hasUse []bool) []client.Result {
+	if !slices.Contains(hasUse, true) {
+		return g.settleTransactions(ctx, transactions, transfers)
+	}
+	results := make([]client.Result, len(transfers))
+	settleSubset := func(indexes []int) {
+		if len(indexes) == 0 {
+			return // settleTransfers would wait for the timeout.
+		}
+		subsetTransactions, subsetTransfers := make([]*iso20022.Transaction, len(indexes)), make([]types.Transfer, len(indexes))
+		for offset, index := range indexes {
+			subsetTransactions[offset], subsetTransfers[offset] = transactions[index], transfers[index]
+		}
+		for offset, result := range g.settleTransactions(ctx, subsetTransactions, subsetTransfers) {
+			results[indexes[offset]] = result
+		}
+	}
+	var unusedIndexes, usedIndexes, restoredIndexes []int
+	var payments []firstuse.Payment
+	for index, transfer := range transfers {
+		if transfer.Reference = strings.ToUpper(transfer.Reference); hasUse[index] {
+			usedIndexes, payments = append(usedIndexes, index), append(payments, firstuse.Payment{Transfer: transfer, IsCreditDerived: true, IsMessage: true, IgnoresLookalikes: true})
+		} else {
+			unusedIndexes = append(unusedIndexes, index)
+		}
+	}
+	var others sync.WaitGroup
+	others.Go(func() { settleSubset(unusedIndexes) })
+	err := firstuse.RestoreAccounts(ctx, g.Client, g.Firm, payments)
+	for offset, index := range usedIndexes {
+		if lookupErr := cmp.Or(err, payments[offset].LookupErr); lookupErr != nil {
+			results[index] = client.Result{Status: client.StatusUnknown, Err: fmt.Errorf("compare the use of the UETR in upper case: %w", lookupErr)}
+		} else {
+			transfers[index].Debit, transfers[index].Credit, restoredIndexes = payments[offset].Debit, payments[offset].Credit, append(restoredIndexes, index)
+		}
+	}
+	settleSubset(restoredIndexes)
+	others.Wait()
+	return results
 }

@@ -53,15 +53,28 @@ func (t *Transaction) getStatedTerms() statedTerms {
 	return statedTerms{t.amount, t.currency, t.creditAgent}
 }
 
-// isPaidBy reports whether used has the amount and the payee of every transaction that u stands for.
-func (u *unresolvedTransaction) isPaidBy(used *types.Outcome, directory *Directory) bool {
+// isPaidBy reports whether used has the amount and the payee of every transaction that u stands for. accounts may have those of listPayeeAccounts.
+func (u *unresolvedTransaction) isPaidBy(used *types.Outcome, directory *Directory, accounts map[types.AccountID]client.AccountDetails) bool {
 	for v := u.latest; v != nil; v = v.previous {
+		account, _, err := directory.findAccount(v.creditAgent, v.currency)
+		hasSameOwner := err == nil && accounts[account].Firm != "" && accounts[account].Firm == accounts[used.Transfer.Credit].Firm
 		if v.count == maxVersionCount || !hasAmount(&used.Transfer, v.amount, v.currency) ||
-			(used.Transfer.Options.GetFields().MessageHash != v.messageHash && !directory.isPayee(v.creditAgent, used)) {
+			(used.Transfer.Options.GetFields().MessageHash != v.messageHash && !directory.isPayee(v.creditAgent, used) && !hasSameOwner) {
 			return false
 		}
 	}
 	return true
+}
+
+// listPayeeAccounts returns the accounts that used and the versions of u credit.
+func (u *unresolvedTransaction) listPayeeAccounts(used *types.Outcome, directory *Directory) []types.AccountID {
+	ids := []types.AccountID{used.Transfer.Credit}
+	for v := u.latest; v != nil; v = v.previous {
+		if account, _, err := directory.findAccount(v.creditAgent, v.currency); err == nil {
+			ids = append(ids, account)
+		}
+	}
+	return ids
 }
 
 // addVersion reports whether u lacked the terms of t.
@@ -81,7 +94,7 @@ func (s *unresolvedSet) mayHaveOtherTerms(t *Transaction, used *types.Outcome, d
 	s.mutex.Lock()
 	unresolved, isFound := s.byID[t.getID()]
 	s.mutex.Unlock()
-	return isFound && !unresolved.isPaidBy(used, directory)
+	return isFound && !unresolved.isPaidBy(used, directory, nil)
 }
 
 // TrackMessage keeps the transactions of the payment message m in memory. The caller passes to finishMessage the results that
@@ -172,9 +185,19 @@ func (r *Recorder) ResolveTransactions(ctx context.Context, firm string, getDire
 	if err != nil {
 		return true
 	}
+	var accountIDs []types.AccountID
+	for index := range uses {
+		if used := uses[index].GetOutcome(); used != nil && !due[index].isPaidBy(used, directory, nil) {
+			accountIDs = append(accountIDs, due[index].listPayeeAccounts(used, directory)...)
+		}
+	}
+	accounts, err := r.client.LookUpAccounts(ctx, accountIDs)
+	if err != nil {
+		return true
+	}
 	var records []client.Transfer
 	for index, id := range ids {
-		if used := uses[index].GetOutcome(); used != nil && used.Action == nil && !due[index].isPaidBy(used, directory) {
+		if used := uses[index].GetOutcome(); used != nil && used.Action == nil && !due[index].isPaidBy(used, directory, accounts) {
 			records = append(records, client.Transfer{Firm: firm, Transfer: r.newRecord(conflictRecord, id, &used.Transfer)})
 		}
 	}

@@ -16,6 +16,9 @@ import (
 
 const earlierChainText = " of an earlier chain"
 
+// paddingSampleCount rows at each end of a file are looked up with padding, which takes 96 queries each.
+const paddingSampleCount = 10
+
 // A long numeric RtrId that ends in zeros is looked up with up to that many other last digits. No text marker can declare it original.
 const maxLostIDDigitCount, maxLostSampleDigitCount = 2, 5
 
@@ -35,14 +38,12 @@ func (h *historyCheck) findTypedText(reference string) (text string, getReferenc
 func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm string, row *tablefile.TransferRow) []string {
 	text, _ := h.findTypedText(row.Reference)
 	originals := finder.ListOriginals(text)
-	// A spreadsheet changes a whole column, and one original refuses the file, so a costly search takes only two rows.
-	isSample := row == &h.file.Rows[0] || row == &h.file.Rows[len(h.file.Rows)-1]
 	switch {
-	case h.file.message == nil && isSample:
+	case h.file.message == nil && h.isNearEnd(row, paddingSampleCount):
 		originals = appendPaddedTexts(originals, text)
 	case h.file.message != nil && text != "":
 		lostDigitCount := maxLostIDDigitCount
-		if isSample {
+		if h.isNearEnd(row, 1) {
 			lostDigitCount = maxLostSampleDigitCount
 		}
 		originals = append(iso20022.AddReturnIDSpellings(originals, text), lookalike.ListLongIntegers(text, lostDigitCount)...)
@@ -51,6 +52,18 @@ func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm stri
 		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
 	}
 	return originals
+}
+
+// isNearEnd reports whether row is among the first or the last count rows. A spreadsheet changes a whole column, and one original
+// refuses the file, so a costly search takes only those.
+func (h *historyCheck) isNearEnd(row *tablefile.TransferRow, count int) bool {
+	rows := h.file.Rows
+	for offset := range min(count, len(rows)) {
+		if row == &rows[offset] || row == &rows[len(rows)-1-offset] {
+			return true
+		}
+	}
+	return false
 }
 
 // appendPaddedTexts appends text as release 0.5.0 paid it from a file that a spreadsheet had padded with another list separator.
