@@ -14,6 +14,6 @@ Messages of one payment, 2,000 a second for 11 s, with four validators on four c
 | The same, shared by the messages of 10 ms. Chosen | 15, 14, 1 | 6.1, 7.3, 6.6 |
 
 - **Cost.** At 6,000 a second, which nearly fills those cores, the p99 was 1.16, 1.15 and 1.14 s instead of 1.12, 1.07 and 1.07 s. A distant own node adds a round trip. If no index answers, a message gets 503 instead of `PDNG`.
-- **Later.** A model tester of the fix paid again on a successor chain. There the gateway and a file now refuse a message whose UETR has settled in another spelling (`TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount`).
+- **Later.** A model tester of the fix paid again on a successor chain. There the gateway and a file now refuse a transaction whose UETR has settled in another spelling (`TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount`).
 - **Limit.** A UETR in mixed case is not looked up, and neither is a block that the answering node lacks.
 - **Test.** `TestMessageDoesNotPayItsUpperCaseUETRAgainToAnotherAccount`.

@@ -106,7 +106,7 @@ func appendUnroundedNumbers(texts []string, text string, lostDigitCount int) []s
 }
 
 // ListLongIntegers returns the integers of which a spreadsheet keeps text, by zeros or by rounding after 15 digits, unless that has lost more than
-// maxDigitCount of them. It omits the integer that precedes text, as the previous one of a series.
+// maxDigitCount of them.
 func ListLongIntegers(text string, maxDigitCount int) (integers []string) {
 	lostCount := len(text) - spreadsheetDigitCount
 	if lostCount > maxDigitCount || findLongDigits(text) != text || !hasSpreadsheetPrecision(text) {
@@ -115,7 +115,7 @@ func ListLongIntegers(text string, maxDigitCount int) (integers []string) {
 	kept, _ := strconv.ParseInt(text[:spreadsheetDigitCount], 10, 64) // findLongDigits returns only digits.
 	step := int(math.Pow10(lostCount))
 	for rest := 1; rest < step; rest++ {
-		if integers = append(integers, fmt.Sprintf("%d%0*d", kept, lostCount, rest)); rest >= step/2 && rest < step-1 {
+		if integers = append(integers, fmt.Sprintf("%d%0*d", kept, lostCount, rest)); rest >= step/2 {
 			integers = append(integers, fmt.Sprintf("%d%0*d", kept-1, lostCount, rest))
 		}
 	}

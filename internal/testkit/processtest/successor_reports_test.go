@@ -92,7 +92,8 @@ func TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount(t *testing.T) {
 	}
 	lowerCaseSample := strings.Replace(sample, gatewaySampleUETR, upperCaseUETR, 1)
 	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", writeTemporaryFile(t, "message.xml", lowerCaseSample), configPath), "of an earlier chain")
-	g.expectAnswer(gatewayMessagesPath, lowerCaseSample, "400 Bad", "earlier chain")
+	other := strings.Replace(sample[strings.Index(sample, "<CdtTrfTxInf>"):strings.Index(sample, "</FICdtTrf>")], gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000003", 1)
+	g.expectAnswer(gatewayMessagesPath, strings.NewReplacer("</FICdtTrf>", other+"</FICdtTrf>", "<NbOfTxs>1", "<NbOfTxs>2").Replace(lowerCaseSample), "<TxSts>PDNG<", "spelling", "<TxSts>ACCC<")
 	runCommand(t, 0, "transfer submit %s --config %s", writeTemporaryFile(t, "message.xml", strings.Replace(sample, gatewaySampleUETR, gatewaySampleUETR[:24]+"000000000002", 1)), configPath)
 	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-1"), "<TxSts>ACCC<")
 	g.expectAnswer(gatewayMessagesPath, formatReturn("Ret-2"), "<TxSts>ACCC<")

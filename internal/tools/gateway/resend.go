@@ -24,7 +24,7 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 	if isBadRequest(err) || (err == nil && message.IsReturn()) {
 		transfers, err = g.restoreTransfers(ctx, message)
 	}
-	var hasUpperCaseUse []bool
+	hasUpperCaseUse := make([]bool, len(transfers))
 	if err == nil && !message.IsReturn() {
 		hasUpperCaseUse, err = g.checkUpperCaseUses(ctx, transfers)
 	}
@@ -32,15 +32,18 @@ func (g *gateway) settleMessage(ctx context.Context, message *iso20022.Message) 
 		return nil, err
 	}
 	transactions := make([]*iso20022.Transaction, len(transfers))
+	results := make([]client.Result, len(transfers))
 	for index := range transactions {
 		transactions[index] = &message.Transactions[index]
-		// The reference file has no terms that a UETR in JSON would share with its message, so any count.
-		if earlier := g.Client.FindPredecessorPayment(g.Firm, &transfers[index], true); earlier != nil && earlier.Reference != transfers[index].Reference &&
-			(earlier.HasSamePayee || earlier.HasSameAmount || !message.IsReturn()) {
-			return nil, newBadRequestError("line %d: a lookalike of the reference %q has settled on an earlier chain", transactions[index].Line, transfers[index].Reference)
+		switch earlier := g.Client.FindPredecessorPayment(g.Firm, &transfers[index], true); {
+		case earlier == nil || earlier.Reference == transfers[index].Reference:
+		case !message.IsReturn(): // The reference file has no terms that a UETR in JSON must share with its message, so any count.
+			results[index] = iso20022.NewEarlierSpellingResult()
+		case earlier.HasSamePayee || earlier.HasSameAmount:
+			return nil, newBadRequestError("line %d: a return of that amount with a lookalike of this RtrId has settled on an earlier chain", transactions[index].Line)
 		}
 	}
-	results := g.settleWithUpperCaseUses(ctx, transactions, transfers, hasUpperCaseUse)
+	g.settleRemainingTransactions(ctx, transactions, transfers, hasUpperCaseUse, results)
 	g.resolveConflicts(ctx, transactions, transfers, results)
 	for index := range results {
 		results[index] = iso20022.CheckReturnIdentity(&transfers[index], iso20022.ResolveEarlierConflict(ctx, g.Client, g.Firm, &transfers[index], results[index]))

@@ -67,13 +67,14 @@ func (g *gateway) runUpperCaseLookup(ctx context.Context) {
 	close(lookup.done)
 }
 
-// settleWithUpperCaseUses is settleTransactions. A transfer with hasUse first gets the accounts of that use, if that has its amount and payee,
-// so that the ledger refuses it as a lookalike. The others do not wait for that, because the use may be in an unreadable block.
-func (g *gateway) settleWithUpperCaseUses(ctx context.Context, transactions []*iso20022.Transaction, transfers []types.Transfer, hasUse []bool) []client.Result {
-	if !slices.Contains(hasUse, true) {
-		return g.settleTransactions(ctx, transactions, transfers)
+// settleRemainingTransactions is settleTransactions for the zero elements of results. A transfer with hasUse first gets the accounts of that use,
+// if that has its amount and payee, so that the ledger refuses it as a lookalike.
+// The others do not wait for that, because the use may be in an unreadable block.
+func (g *gateway) settleRemainingTransactions(ctx context.Context, transactions []*iso20022.Transaction, transfers []types.Transfer, hasUse []bool, results []client.Result) {
+	if !slices.Contains(hasUse, true) && !slices.ContainsFunc(results, func(result client.Result) bool { return result.Status != "" }) {
+		copy(results, g.settleTransactions(ctx, transactions, transfers))
+		return
 	}
-	results := make([]client.Result, len(transfers))
 	settleSubset := func(indexes []int) {
 		if len(indexes) == 0 {
 			return // settleTransfers would wait for the timeout.
@@ -89,6 +90,9 @@ func (g *gateway) settleWithUpperCaseUses(ctx context.Context, transactions []*i
 	var unusedIndexes, usedIndexes, restoredIndexes []int
 	var payments []firstuse.Payment
 	for index, transfer := range transfers {
+		if results[index].Status != "" {
+			continue
+		}
 		if transfer.Reference = strings.ToUpper(transfer.Reference); hasUse[index] {
 			usedIndexes, payments = append(usedIndexes, index), append(payments, firstuse.Payment{Transfer: transfer, IsCreditDerived: true, IsMessage: true, IgnoresLookalikes: true})
 		} else {
@@ -107,5 +111,4 @@ func (g *gateway) settleWithUpperCaseUses(ctx context.Context, transactions []*i
 	}
 	settleSubset(restoredIndexes)
 	others.Wait()
-	return results
 }

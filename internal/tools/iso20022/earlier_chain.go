@@ -3,6 +3,7 @@ package iso20022
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
@@ -36,6 +37,12 @@ func (t *Transaction) convertEarlierStatus(status types.Status) (code, reason, d
 func mayHaveSettledEarlier(result *client.Result) bool {
 	use, isFound := errors.AsType[*referencefile.TermsError](result.Err)
 	return isFound && use.Status == types.StatusSettled
+}
+
+// NewEarlierSpellingResult returns the result of a transaction whose UETR has settled on a predecessor in another spelling.
+func NewEarlierSpellingResult() client.Result {
+	return client.Result{Status: client.StatusRefused, Err: fmt.Errorf(
+		"%w: its UETR has settled on an earlier chain in another spelling, with terms that cannot be compared here; ask that chain", errUncertainIdentity)}
 }
 
 // HasSettledEarlier reports whether the firm's transfer has settled on a predecessor of the chain, to any account of its CreditFirm.

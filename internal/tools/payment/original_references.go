@@ -145,6 +145,9 @@ func (s suspectRow) newRefusal(earlier *client.Result) error {
 		original, remedy = earlier.GetOutcome().GetReference(), "add the earlier row unchanged to this file, where it pays nothing again, or "+remedy
 	} else if original, chain = cmp.Or(s.predecessorPayment.Reference, "a lookalike of "+cmp.Or(s.original, s.row.Reference)), earlierChainText; !s.predecessorPayment.HasSameTerms {
 		terms, remedy = "which may have paid the same amount to an earlier default account", "state its credit_account, or "+remedy
+		if !s.row.Options.GetFields().MessageHash.IsZero() {
+			remedy = "give it a new UETR, or for a return a new RtrId"
+		}
 	}
 	return newOriginalError("reference", s.row.Reference, original, terms, earlier, chain, remedy)
 }
