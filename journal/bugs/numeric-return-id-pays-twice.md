@@ -8,5 +8,6 @@
 - **Two regressions,** which a model tester of the fix found. A long id that ends in 0 was refused, with the advice to add an apostrophe. That changes the reference, so the back office's own message then paid again.
   And the budget for rounded numbers counted references, not ids, so each id got all of it: that file took 36 s (`TestRepeatedNumberIsSearchedInFullOnlyTwice`).
 - **A wrong guess.** The preceding integer was left out, to spare a series. The same tester showed that it paid twice, and that the one before it refuses the series anyway.
-- **Limit.** More lost digits are [a known issue](rounded-decimal-reference-pays-twice.md). A hashed id is found in lower, upper or title case for each of three words, and not as any other lookalike. The gateway looks up no changed ids, since programs send them.
+- **A further regression,** from a second model tester: that lookup missed a rounded id in a number format, which the refusal had covered.
+- **Limit.** More lost digits, the rounding of a float64, a note beside a rounded id, and its leading zeros beyond ten returns at each end of a file are [a known issue](rounded-decimal-reference-pays-twice.md). A hashed id is found in lower, upper or title case for each of three words, and not as any other lookalike. The gateway looks up no changed ids, since programs send them.
 - **Test.** `TestChangedReturnIDOfAMessageFileIsRefused`.

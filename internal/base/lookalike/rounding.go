@@ -105,11 +105,12 @@ func appendUnroundedNumbers(texts []string, text string, lostDigitCount int) []s
 	return texts
 }
 
-// ListLongIntegers returns the integers of which a spreadsheet keeps text, by zeros or by rounding after 15 digits, unless that has lost more than
-// maxDigitCount of them.
+// ListLongIntegers returns the integers of which a spreadsheet keeps text, in any number format, by zeros or by rounding after 15 digits,
+// unless that has lost more than maxDigitCount of them.
 func ListLongIntegers(text string, maxDigitCount int) (integers []string) {
+	text = findLongDigits(strings.Trim(text, `='"`))
 	lostCount := len(text) - spreadsheetDigitCount
-	if lostCount > maxDigitCount || findLongDigits(text) != text || !hasSpreadsheetPrecision(text) {
+	if lostCount > maxDigitCount || !hasSpreadsheetPrecision(text) {
 		return nil
 	}
 	kept, _ := strconv.ParseInt(text[:spreadsheetDigitCount], 10, 64) // findLongDigits returns only digits.

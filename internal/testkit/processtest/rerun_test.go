@@ -135,7 +135,7 @@ func TestChangedReturnIDOfAMessageFileIsRefused(t *testing.T) {
 	const longID = "Ret-20270110-00000000000000001a"
 	for original, changedIDs := range map[string][]string{
 		"000123": {"123", "123.0", "'123", "PAID 123"}, "'77": {"77"}, "4.50": {"4,5"}, "12345678901234567": {"1.23457E+16", "12345678901234500"},
-		"2027011019350019": {"2027011019350020"}, longID: {strings.ToUpper(longID)},
+		"2027011019350019": {"2027011019350020", "2,027,011,019,350,010.00"}, "03027011019350013": {"3027011019350010"}, longID: {strings.ToUpper(longID)},
 	} {
 		submitReturn(0, original)
 		for _, id := range changedIDs {
@@ -145,7 +145,7 @@ func TestChangedReturnIDOfAMessageFileIsRefused(t *testing.T) {
 	}
 	submitReturn(0, "124")
 	submitReturn(0, "2027011000000010")
-	expectBalance(t, c.Directory, "201", "1012500.00")
+	expectBalance(t, c.Directory, "201", "1013750.00")
 }
 
 func TestOnlyTheEarlierPaymentItselfExemptsAMarkedRow(t *testing.T) {

@@ -19,6 +19,9 @@ const earlierChainText = " of an earlier chain"
 // paddingSampleCount rows at each end of a file are looked up with padding, which takes 96 queries each.
 const paddingSampleCount = 10
 
+// maxRespelledIntegerCount is the number of originals for two lost digits.
+const maxRespelledIntegerCount = 150
+
 // A long numeric RtrId that ends in zeros is looked up with up to that many other last digits. No text marker can declare it original.
 const maxLostIDDigitCount, maxLostSampleDigitCount = 2, 5
 
@@ -46,7 +49,11 @@ func (h *historyCheck) listOriginals(finder *lookalike.OriginalFinder, firm stri
 		if h.isNearEnd(row, 1) {
 			lostDigitCount = maxLostSampleDigitCount
 		}
-		originals = append(iso20022.AddReturnIDSpellings(originals, text), lookalike.ListLongIntegers(text, lostDigitCount)...)
+		integers := lookalike.ListLongIntegers(text, lostDigitCount)
+		if len(integers) <= maxRespelledIntegerCount && h.isNearEnd(row, paddingSampleCount) { // They may also have lost leading zeros.
+			originals, integers = append(originals, integers...), nil
+		}
+		originals = append(iso20022.AddReturnIDSpellings(originals, text), integers...)
 	}
 	if row.HasDefaultCredit && h.client.HasPredecessorUses(firm) {
 		originals = append(originals, text) // restoreAccounts has seen only this chain's lookalikes.
