@@ -4,5 +4,5 @@
 - **Symptom.** A quorum needed a validator whose disk had been full for longer than the rest of the epoch. The next commit came 5.1 s after space returned.
 - **Cause.** The node retried every 2 s, and each start then waits 3 s for a later validator set.
 - **Fix.** The wait ends as soon as the free space has risen. Under a quota, which the free space does not show, it still takes 2 s.
-- **Limit.** A failed write of backfill halts the node only at its next write, which can come after space has returned. One run with such a log took 10.3 s; that was not reproduced. The 5 s are promised for crashes, pauses and partitions.
+- **Another run** took 10.3 s, after [a failed write of backfill](failed-backfill-write-outlasts-full-disk.md).
 - **Test.** `TestRetryOfAFullDiskWaitsOnlyUntilSpaceReturns`.

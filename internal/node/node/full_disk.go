@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	// reserveFileName is an empty file with allocated blocks. Pruning must write before it frees anything, and uses them on a full disk.
+	// reserveFileName is a file without data, and with allocated blocks. Pruning must write before it frees anything, and uses them on a full disk.
+	// Its size is the most that has been released, which the node takes back even after a crash.
 	reserveFileName = "disk-reserve"
 	// The reserve has maxReserveBytes, or 1/reserveDivisor of a small disk, and the space to compact one log file, up to 1/compactionDivisor.
 	maxReserveBytes   = 64 << 20
@@ -27,6 +29,8 @@ const (
 	// The node resumes, and prunes the rest meanwhile, once resumeFactor times the base of the reserve has been freed.
 	resumeFactor          = 8
 	freeSpacePollInterval = 500 * time.Millisecond
+	// minFreedBytes of free space are worth a start.
+	minFreedBytes = 1 << 20
 	// minStallTimeout bounds the wait for an archive that does not answer, on a disk that has free space again.
 	minStallTimeout    = 2 * time.Second
 	stallResetInterval = 5 * time.Minute
@@ -51,13 +55,29 @@ func getStoreOptions(settings *config.Config) store.Options {
 	return options
 }
 
-func getAllocatedReserveBytes(settings *config.Config) uint64 {
+// statReserve returns zeros if the file is missing.
+func statReserve(settings *config.Config) (allocatedBytes, releasedBytes uint64) {
 	const statBlockBytes = 512
 	var status syscall.Stat_t
 	if syscall.Stat(filepath.Join(settings.DataDirectory, reserveFileName), &status) != nil {
-		return 0
+		return 0, 0
 	}
-	return uint64(status.Blocks) * statBlockBytes
+	return uint64(status.Blocks) * statBlockBytes, uint64(status.Size)
+}
+
+func getAllocatedReserveBytes(settings *config.Config) uint64 {
+	allocatedBytes, _ := statReserve(settings)
+	return allocatedBytes
+}
+
+// releaseReserve frees the blocks of the reserve, and records their bytes as its size.
+func releaseReserve(settings *config.Config) error {
+	allocatedBytes, releasedBytes := statReserve(settings)
+	path, heldBytes := filepath.Join(settings.DataDirectory, reserveFileName), max(allocatedBytes, releasedBytes)
+	if heldBytes == 0 {
+		return nil
+	}
+	return errors.Join(os.Truncate(path, 0), os.Truncate(path, int64(heldBytes)))
 }
 
 // allocateReserveAtStart leaves half of the space that is free without the reserve, so that the reserve does not stop a node that has run without one.
@@ -66,7 +86,8 @@ func allocateReserveAtStart(settings *config.Config, getAvailableBytes func() ui
 	allocateReserve(settings, func(stepBytes uint64) bool { return getAvailableBytes() >= keptBytes+stepBytes })
 }
 
-// allocateReserve extends the reserve while hasSpace holds. It does nothing on a disk without space for the file.
+// allocateReserve takes back what has been released, and extends the reserve further while hasSpace holds.
+// It does nothing on a disk without space for the file.
 func allocateReserve(settings *config.Config, hasSpace func(stepBytes uint64) bool) {
 	path := filepath.Join(settings.DataDirectory, reserveFileName)
 	file, err := vfs.OS{}.OpenForWriting(path)
@@ -78,7 +99,8 @@ func allocateReserve(settings *config.Config, hasSpace func(stepBytes uint64) bo
 	defer file.Close()
 	baseBytes, compactionBytes := getReserveBytes(settings)
 	stepBytes := int64(baseBytes+compactionBytes) / reserveStepCount
-	for step := int64(0); step < reserveStepCount && hasSpace(uint64(stepBytes)); step++ {
+	_, releasedBytes := statReserve(settings)
+	for step := int64(0); step < reserveStepCount && (uint64(step*stepBytes+stepBytes/2) < releasedBytes || hasSpace(uint64(stepBytes))); step++ {
 		file.Preallocate(step*stepBytes, stepBytes)
 	}
 }
@@ -86,10 +108,21 @@ func allocateReserve(settings *config.Config, hasSpace func(stepBytes uint64) bo
 // waitForRetry returns after fullDiskRetryDelay, or once the free space is far above both initialBytes, which the failed run began with, and
 // what that left. A quota fails writes on a disk with free space, so the space alone shows nothing.
 func waitForRetry(ctx context.Context, initialBytes uint64, getAvailableBytes func() uint64) error {
-	const pollInterval, minFreedBytes = 100 * time.Millisecond, 1 << 20
+	const pollInterval = 100 * time.Millisecond
 	lowestBytes := min(initialBytes, getAvailableBytes())
 	for range fullDiskRetryDelay / pollInterval {
 		if err := wait.ForDelay(ctx, pollInterval); err != nil || getAvailableBytes() >= 2*lowestBytes+minFreedBytes {
+			return err
+		}
+	}
+	return nil
+}
+
+// watchFailedLog returns the error of a log that has hit a full disk, once space has returned, or nil when ctx ends. Only a start clears that
+// error, and on a stalled chain no write of consensus ends the run.
+func watchFailedLog(ctx context.Context, getLogError func() error, getAvailableBytes func() uint64) error {
+	for wait.ForDelay(ctx, freeSpacePollInterval) == nil {
+		if err := getLogError(); isDiskFull(err) && getAvailableBytes() >= minFreedBytes {
 			return err
 		}
 	}
@@ -136,19 +169,18 @@ func (p *fullDiskPruner) pruneWithReserve(ctx context.Context, prune func(contex
 	}
 	directory := p.settings.DataDirectory
 	initialBytes, _ := getDiskSpace(directory)
-	releasedBytes := getAllocatedReserveBytes(p.settings)
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	poller.Go(func() {
 		p.waitForSpace(ctx, initialBytes)
 		cancel()
 	})
-	if err := errors.Join(vfs.RemoveIfExists(vfs.OS{}, filepath.Join(directory, reserveFileName)), prune(ctx)); err != nil && ctx.Err() == nil {
+	if err := errors.Join(releaseReserve(p.settings), prune(ctx)); err != nil && ctx.Err() == nil {
 		p.logger.Warn("cannot prune the full disk", "error", err)
 	}
 	cancel()
 	poller.Wait()
-	allocateReserve(p.settings, func(stepBytes uint64) bool { return getAllocatedReserveBytes(p.settings)+stepBytes/2 < releasedBytes })
+	allocateReserve(p.settings, func(uint64) bool { return false })
 	p.lastEndTime = time.Now()
 }
 

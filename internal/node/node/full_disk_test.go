@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,5 +73,35 @@ func TestPruningTakesBackOnlyTheReserveThatItReleased(t *testing.T) {
 	pruner.pruneWithReserve(t.Context(), func(context.Context) error { return nil })
 	if actualBytes := getAllocatedReserveBytes(&settings); max(actualBytes, expectedBytes)-min(actualBytes, expectedBytes) > 1<<20 {
 		t.Errorf("the reserve has %d bytes, expected %d", actualBytes, expectedBytes)
+	}
+}
+
+func TestStartAfterACrashDuringPruningTakesBackTheReserve(t *testing.T) {
+	settings := config.NewValidatorDefault("v000")
+	settings.DataDirectory = t.TempDir()
+	allocateReserve(&settings, func(uint64) bool { return true })
+	expectedBytes := getAllocatedReserveBytes(&settings)
+	for range 2 {
+		if err := releaseReserve(&settings); err != nil || getAllocatedReserveBytes(&settings) > 1<<20 {
+			t.Fatalf("the release left %d bytes, with error %v", getAllocatedReserveBytes(&settings), err)
+		}
+	}
+	allocateReserveAtStart(&settings, func() uint64 { return expectedBytes - min(expectedBytes, getAllocatedReserveBytes(&settings)) })
+	if actualBytes := getAllocatedReserveBytes(&settings); actualBytes+1<<20 < expectedBytes {
+		t.Errorf("the reserve has %d bytes, expected %d", actualBytes, expectedBytes)
+	}
+}
+
+func TestFailedLogEndsTheRunOnceSpaceReturns(t *testing.T) {
+	for logErr, expectedDelay := range map[error]time.Duration{syscall.ENOSPC: time.Minute, syscall.EIO: time.Hour, nil: time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			startTime := time.Now()
+			err := watchFailedLog(ctx, func() error { return logErr }, func() uint64 { return uint64(time.Since(startTime)/time.Minute) * minFreedBytes })
+			if delay := time.Since(startTime); delay != expectedDelay || isDiskFull(err) != isDiskFull(logErr) {
+				t.Errorf("with the log's error %v, it returned %v after %v, expected %v", logErr, err, delay, expectedDelay)
+			}
+		})
 	}
 }

@@ -220,6 +220,13 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return nil
 	})
 	group.Go(func() error { n.network.Run(groupContext); return nil })
+	group.Go(func() error {
+		err := watchFailedLog(groupContext, n.replica.Store.GetLogError, getStoreOptions(&n.home.Config).GetAvailableBytes)
+		if err != nil {
+			halt(err)
+		}
+		return err
+	})
 	group.Go(func() error { n.scrubStore(groupContext); return nil })
 	group.Go(func() error { n.runArchiver(groupContext); return nil })
 	group.Go(func() error { n.followIndexScope(groupContext); return nil })

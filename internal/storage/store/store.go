@@ -159,6 +159,13 @@ func (s *Store) Sync() error {
 	}
 }
 
+// GetLogError returns the error with which every write fails until the store is opened again, or nil.
+func (s *Store) GetLogError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log.err
+}
+
 // rotateSegment seals the active segment with its height index and starts the next with a checkpoint.
 // The new segment needs no sync yet: without it, recovery replays the sealed one.
 func (s *Store) rotateSegment() error {
