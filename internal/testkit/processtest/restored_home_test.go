@@ -177,6 +177,6 @@ func TestExportRefusesToLeaveOutHeightsThatItsHomeShows(t *testing.T) {
 	requireNoError(t, os.Remove(settings.SignerMarkFile))
 	expectText(t, runCommand(t, 2, export, home, output), "the witness", "was committed")
 	c.loseMark("v000")
-	expectText(t, runCommand(t, 2, export, home, output), "the archive", "was committed")
+	expectText(t, runCommand(t, 2, export, home, output), "the archive", "was committed", "a branch that the firms discard")
 	expectText(t, runCommand(t, 0, export+" --give-up-lost-blocks", home, output), "Note: the archive")
 }

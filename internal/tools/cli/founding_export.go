@@ -51,7 +51,7 @@ Pruned heights are read from the archive. The same height and flags give the sam
 	flags.StringVar(&e.options.Name, "name", "", "`NAME` of the new chain")
 	flags.StringSliceVar(&e.options.Founders, "founders", nil, "`NAMES` of the firms that will register")
 	flags.StringArrayVar(&e.forfeitures, "forfeit", nil, "move a firm's whole bond to an account, as `FIRM=ACCOUNT` (repeatable)")
-	flags.BoolVar(&e.givesUpLostBlocks, "give-up-lost-blocks", false, "export although the node's signer mark or archive shows later blocks, of which no copy survives")
+	flags.BoolVar(&e.givesUpLostBlocks, "give-up-lost-blocks", false, "export although the node's signer mark or archive shows later blocks, which are lost or of a discarded branch")
 	command.MarkFlagsMutuallyExclusive("other-branch", "fork-proof")
 	requireFlags(command, "home", "out", "name", "founders")
 	return command
@@ -120,7 +120,7 @@ func (e *successorExport) exportNode(command *cobra.Command, node *founding.Stop
 	}
 	notes, err := node.CheckLostBlocks(command.Context(), e.homeDirectory, snapshot.GetHeight(), fork)
 	if err != nil && !e.givesUpLostBlocks {
-		return fmt.Errorf("%w. Export from a node, backup or archive that has them. Only if no copy survives, pass --give-up-lost-blocks", err)
+		return fmt.Errorf("%w. Export from a node, backup or archive that has them. Only if no copy survives, or they are of a branch that the firms discard, pass --give-up-lost-blocks", err)
 	} else if err != nil {
 		notes = append(notes, err.Error())
 	}
