@@ -77,6 +77,8 @@ func TestReferenceThatWasPaidWithPaddingIsRefusedWithoutIt(t *testing.T) {
 	c := startConsortium(t)
 	path := writeTemporaryFile(t, "padded.csv", "debit_account,credit_account,amount,asset,reference\n101,201,1,USD,INV5;;\n101,201,2,USD,INV6;;\n")
 	c.runOnline(0, "transfer submit %s", path)
+	c.submitRows(0, "", "101,201,4,USD,0.25")
+	c.submitRows(0, "", "101,201,4,USD,25")
 	var rows []string
 	for index := range 100 {
 		rows = append(rows, fmt.Sprint("101,201,3,USD,N", index))

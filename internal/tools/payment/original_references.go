@@ -78,7 +78,10 @@ func appendPaddedTexts(texts []string, text string) []string {
 	const maxPaddingLength = 16
 	for _, separator := range []string{";", ",", "|"} {
 		for count := 1; count <= maxPaddingLength; count++ {
-			texts = append(texts, text+strings.Repeat(separator, count), strings.Repeat(separator, count)+text)
+			padding := strings.Repeat(separator, count)
+			if texts = append(texts, text+padding); padding != "," || strings.Trim(text, "0123456789") != "" { // The ledger folds ",25" as 0.25.
+				texts = append(texts, padding+text)
+			}
 		}
 	}
 	return texts
