@@ -15,5 +15,7 @@ Messages of one payment, 2,000 a second for 11 s, with four validators on four c
 
 - **Cost.** At 6,000 a second, which nearly fills those cores, the p99 was 1.16, 1.15 and 1.14 s instead of 1.12, 1.07 and 1.07 s. A distant own node adds a round trip. If no index answers, a message gets 503 instead of `PDNG`.
 - **Later.** A model tester of the fix paid again on a successor chain. There the gateway and a file now refuse a transaction whose UETR has settled in another spelling (`TestSuccessorKnowsAMessageThatPaidAnEarlierDefaultAccount`).
-- **Limit.** A UETR in mixed case is not looked up, and neither is a block that the answering node lacks.
-- **Test.** `TestMessageDoesNotPayItsUpperCaseUETRAgainToAnotherAccount`.
+- **Still open,** as `other-uetr-spelling-pays-twice`: a UETR in mixed case, and a payment in a block that the answering node lacks. A model tester of the fix showed the second by pausing the firm's node.
+  A current read was built, and closes that case. But while the chain stalls, each message then gets 503 and is not queued, so `TestRequestForAMessageThatTimedOutGetsNoOtherPayment` failed. The full lookup, which finds mixed case, makes the same read.
+  Left to try: a current read with a short timeout, and the present one after it.
+- **Test.** `TestMessageDoesNotPayItsUpperCaseUETRAgainToAnotherAccount`. Its expected failure shows mixed case; the lag has no test.

@@ -221,6 +221,14 @@ func TestMessageDoesNotPayItsUpperCaseUETRAgainToAnotherAccount(t *testing.T) {
 	expectBalance(t, c.Directory, "101", "997500.00")
 	// A lookalike for another firm is another payment.
 	g.expectAnswer(gatewayMessagesPath, strings.ReplaceAll(sample, "BBBBUS33", "CCCCDEFF"), "<TxSts>ACCC<")
+
+	uetr := gatewaySampleUETR[:24] + "00000000000a"
+	c.submitRows(0, "", "101,202,1250,USD,"+uetr[:24]+strings.ToUpper(uetr[24:]))
+	var violation error
+	if strings.Contains(g.expectAnswer(gatewayMessagesPath, strings.Replace(sample, gatewaySampleUETR, uetr, 1), "<TxSts>"), "<TxSts>ACCC<") {
+		violation = errors.New("a message pays again the UETR that a file has paid in mixed case")
+	}
+	knownissue.ExpectFailure(t, "other-uetr-spelling-pays-twice", violation)
 }
 
 func TestTimedOutRepeatOfAPaymentToAnotherAccountIsNoConflict(t *testing.T) {
