@@ -79,6 +79,8 @@ func TestReferenceThatWasPaidWithPaddingIsRefusedWithoutIt(t *testing.T) {
 	c.runOnline(0, "transfer submit %s", path)
 	c.submitRows(0, "", "101,201,4,USD,0.25")
 	c.submitRows(0, "", "101,201,4,USD,25")
+	c.submitRows(0, "", `101,201,4,USD,",1001"`)
+	expectText(t, c.submitRows(2, "", "101,201,4,USD,1001"), `has made of ",1001"`)
 	var rows []string
 	for index := range 100 {
 		rows = append(rows, fmt.Sprint("101,201,3,USD,N", index))

@@ -78,10 +78,7 @@ func appendPaddedTexts(texts []string, text string) []string {
 	const maxPaddingLength = 16
 	for _, separator := range []string{";", ",", "|"} {
 		for count := 1; count <= maxPaddingLength; count++ {
-			padding := strings.Repeat(separator, count)
-			if texts = append(texts, text+padding); padding != "," || strings.Trim(text, "0123456789") != "" { // The ledger folds ",25" as 0.25.
-				texts = append(texts, padding+text)
-			}
+			texts = append(texts, text+strings.Repeat(separator, count), strings.Repeat(separator, count)+text)
 		}
 	}
 	return texts
@@ -291,7 +288,9 @@ func (h *historyCheck) checkQueries(ctx context.Context, firm string, queries []
 	}
 	for index, candidate := range candidates {
 		for _, use := range uses[index] {
-			if h.mayBeOriginal(&use, candidate.row, accounts) {
+			// The padded ",25" also finds its lookalike 0.25, which is another reference.
+			isFraction := candidate.original == ","+candidate.row.Reference && use.HasReceipt() && !strings.HasPrefix(use.GetOutcome().GetReference(), ",")
+			if !isFraction && h.mayBeOriginal(&use, candidate.row, accounts) {
 				addSuspect(candidate, use)
 			}
 		}
