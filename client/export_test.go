@@ -52,3 +52,9 @@ func (l *StatementLine) AddEntry() { l.addEntry() }
 
 // HasSeenChainStall reports whether the client has ever found the chain stalled.
 func (c *Client) HasSeenChainStall() bool { return !c.stalls.chainStallTime.getTime().IsZero() }
+
+// RecordStallAndFailure marks the chain as stalled, and records err as the latest failed delivery of the firm with name.
+func (c *Client) RecordStallAndFailure(name string, err error) {
+	c.stalls.isStalled.Store(true)
+	c.firms[name].queue.latestFailure.Store(&timedError{err, time.Now()})
+}

@@ -157,3 +157,11 @@ With complaints disabled, five scripted tests fail; but the censor check applied
 
 It also ran the 14 reproductions of 0.5.0's bugs that had been adapted to changed behaviour. Twelve were as strict. That of `counterparty-swaps-terms-before-affirm` passed on 0.5.0 too; its stricter copy fails there and holds now.
 That of [exit-zero-without-payment](bugs/exit-zero-without-payment.md) had lost an assertion, which led to a further fix.
+
+Another model reviewed the tests that the last fixes changed. Four expected failures became assertions, each with a harder case as the new expected failure: `starved-voter-lets-censor-escape`, `faulty-root-hides-censorship`,
+`reused-message-id-gets-other-status` and `rounded-decimal-reference-pays-twice`. Seven further tests were as strict or stricter, by reading. Two were weaker:
+
+| Test | Change | Remedy |
+|---|---|---|
+| `TestUnreadableBlockLeavesOnlyItsProbableDuplicateUnknown` | The old one required the whole lookup to fail, [which was a bug](bugs/unread-lookalike-stops-default-file.md). The new one covers no client without an own node | The reviewer's `TestLookalikeFromOtherFirmsDecidesNoPayeeTerms` fails 10 and 5 of 10 runs on the two mutations that it missed |
+| `TestTimeoutOfASlowlyUploadedMessageNamesItsCause` | It requires the waiting rows instead of a node's last error, and stops two nodes instead of four, because a message now needs a lookup first | `TestTimeoutErrorNamesTheStallAndTheLastFailure` |

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -44,6 +45,24 @@ func TestFullDiskIsPrunedAlthoughTheArchiveEndsInAGapOfTheLog(t *testing.T) {
 	chaintest.Must(writer.rebuildFrom(createArchivedNode(t, nil)))
 	writer = writer.cloneNode()
 	writer.archiver.IsDiskFull = true
+	requireNoError(t, writer.archiver.ArchiveAndPrune(t.Context()))
+	writer.requirePrunedHeight(testPrunedHeight)
+}
+
+func TestFullDiskIsPrunedAlthoughItsLastSnapshotWasNotSaved(t *testing.T) {
+	writer := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(16)
+	for height := writer.store.GetTip() + 1; height <= testTip; height++ {
+		requireNoError(t, errors.Join(writer.heights[height].AppendTo(writer.store), writer.store.Sync()))
+	}
+	writer.archiver.IsDiskFull = true
+	requireNoError(t, writer.archiver.ArchiveAndPrune(t.Context()))
+	var violation error
+	if prunedHeight := writer.store.GetPrunedHeight(); prunedHeight < testPrunedHeight {
+		violation = fmt.Errorf("the pruned height is %d, expected at least %d", prunedHeight, testPrunedHeight)
+	}
+	knownissue.ExpectFailure(t, "catch-up-refills-pruned-disk-before-snapshot", violation)
+
+	requireNoError(t, writer.store.SaveSnapshot(27, writer.snapshots[27]))
 	requireNoError(t, writer.archiver.ArchiveAndPrune(t.Context()))
 	writer.requirePrunedHeight(testPrunedHeight)
 }
