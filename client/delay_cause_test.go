@@ -11,6 +11,7 @@ import (
 func TestTimeoutErrorNamesTheStallAndTheLastFailure(t *testing.T) {
 	t.Parallel()
 	c, firm := newFixture(t, shortWindow).newClient(0), newRow(0, "unsent", 1).Firm
+	_ = c.Close() // Stops the monitor, which would clear the stall.
 	c.RecordStallAndFailure(firm, errors.New("connection refused"))
 	err := c.NewTimeoutError(firm)
 	if !errors.Is(err, client.ErrTimeout) || !strings.Contains(err.Error(), "no node shows a block above height") || !strings.Contains(err.Error(), "last error: connection refused") {

@@ -249,13 +249,19 @@ Returns with 17-digit ids that end in `000` take 6 to 9 s. On a successor, 100,0
 | The 115 reproductions of the bugs of 0.5.0, 13 of them [adapted](replaced-tests.md#the-review-before-release-060) | 33a87e21, e782d016 | 114 hold; [broken-parent-link-names-nobody](bugs/broken-parent-link-names-nobody.md) does not |
 | The examples and about 240 documented commands and calls of 0.5.0; 18 upgrades under load; 132 faults on upgraded chains | c3755e9f | [Ten steps were missing](bugs/changelog-omits-breaking-changes.md). The later steps of two examples did not run, because they stop at listed changes |
 | Clients' records under faults, forks and wrong clocks, against a second model: 2.4 million rows | c3755e9f, 18141c59 | No loss, double payment or wrong answer. Two resumes after full disks took 6.8 and 10.3 s, which led to two fixes |
+| The same by another tester: 312,096 rows | 33a87e21 | Two checks broke. One was the checker's error, and the record passes after its fix. A node that exited on an injected I/O error was not restarted, apparently because the harness waited only 1 s for that exit |
+| The same on the release's code, once: 532,281 rows, 547 faults, 61 of 63 promises | e782d016 | No loss, double payment or wrong answer. **Commits once resumed after 5.97 s instead of 5.** A needed validator's disk got space while its node was still stopping, so it waited 2 s for its retry and 3 s for the restart fence. That is open, and has no test of its own |
+| `demo` with the installed binary, without a checkout, on two cores | ef90409c | Passed |
+
+That second model is weaker than the documents in two places: it lets a funded row wait behind an older one that is unfunded, and accepts both `revoked` and an open instruction after a void approval.
+The rule for oversized snapshot offers and S3 archives had no tester.
 
 ## What has no test
 
 Testers saw these once or twice, or only read them.
 
 - With 500 ms fsyncs on links of 6 Mbit/s, two honest firms were demoted, before and after the fix for saturated links.
-- A voter that has measured a slow uplink complains of no late block. One did so beside three paused peers on fast links, so faulty peers that stop reading might shield a withholding proposer.
+- A voter that has measured a slow uplink complains of no late block. One did so beside three paused peers on fast links, so faulty peers that stop reading might shield a withholding proposer. Another tester, who paused or throttled two of seven validators, saw no false measurement.
 - `TestOverloadCostsOnlyTheExcess/twice` loses a round with 12 of 24 other seeds.
 - On a successor, these honest references are refused: `25` after `0.25`; `INV-8 retry` after a failed `INV-8`, if `inv-8` has settled; and a further return with the next 16-digit id.
 - In an outage of the archive, `instruction cancel` of a superseded side fails without saying that the trade is still open.
