@@ -251,6 +251,7 @@ Returns with 17-digit ids that end in `000` take 6 to 9 s. On a successor, 100,0
 | Clients' records under faults, forks and wrong clocks, against a second model: 2.4 million rows | c3755e9f, 18141c59 | No loss, double payment or wrong answer. Two resumes after full disks took 6.8 and 10.3 s, which led to two fixes |
 | The same by another tester: 312,096 rows | 33a87e21 | Two checks broke. One was the checker's error, and the record passes after its fix. A node that exited on an injected I/O error was not restarted, apparently because the harness waited only 1 s for that exit |
 | The same on the release's code, once: 532,281 rows, 547 faults, 61 of 63 promises | e782d016 | No loss, double payment or wrong answer. **Commits once resumed after 5.97 s instead of 5.** A needed validator's disk got space while its node was still stopping, so it waited 2 s for its retry and 3 s for the restart fence. That is open, and has no test of its own |
+| The README's two commands, from a fresh clone on two cores, with warm Go caches | 45f21c35, e782d016 | Passed; the tests took 24 minutes |
 | `demo` with the installed binary, without a checkout, on two cores | ef90409c | Passed |
 
 That second model is weaker than the documents in two places: it lets a funded row wait behind an older one that is unfunded, and accepts both `revoked` and an open instruction after a void approval.
